@@ -161,7 +161,7 @@ class ConsortiumScenario:
         """Switch a removed site off as soon as the manual permits."""
         while (supervisor := machine.supervisor) is not None or machine.process is not None:
             if supervisor is not None and get_peer_state(supervisor.root) == "removed":
-                if {item["state"] for item in supervisor.describe_studies()} <= {"removed", "finished"}:
+                if {state for _, state in _list_states(machine)} <= {"removed", "finished"}:
                     logger.info("retiring %s", machine.name)
                     machine.stop_process(loses_power=True)
             await asyncio.sleep(POLL_SECONDS)
@@ -175,6 +175,10 @@ class ConsortiumScenario:
             if ledger.checker.state.is_finished:
                 machines = [machine for machine in machines if machine.member.key in ledger.checker.member_keys[-1]]
                 names = [machine.name for machine in machines if not ledger.holds_last_round(machine)]
+                if learners := [
+                    item.name for item in self.operators.members if (name, "learner") in _list_states(item)
+                ]:
+                    return f"the finished {name} has the learners {learners}"
                 if 0 < len(names) < len(machines) or len(names) > 1:
                     return f"the finished {name} is missing at {names}"
             elif ledger.checker.member_keys[-1] != {machine.member.key for machine in machines}:
@@ -236,12 +240,19 @@ class ConsortiumScenario:
         return True
 
 
+def _list_states(machine: Machine) -> list[tuple[str, str]]:
+    return (
+        [(item["name"], item["state"]) for item in machine.supervisor.describe_studies()] if machine.supervisor else []
+    )
+
+
 def _describe_site(machine: Machine) -> str | None:
     if (supervisor := machine.supervisor) is None:
         return None
-    studies = [(item["name"], item["state"], item["committed_round"]) for item in supervisor.describe_studies()]
     warnings = [alert.message[:200] for alert in supervisor.find_warnings() if alert.code not in _TRAINING_CODES]
-    return f"{machine.name}: {get_peer_state(supervisor.root)} {studies} {warnings} {machine.last_refusal}"
+    return (
+        f"{machine.name}: {get_peer_state(supervisor.root)} {_list_states(machine)} {warnings} {machine.last_refusal}"
+    )
 
 
 def run_consortium_seed(seed: int, should_log: bool = False) -> Result:

@@ -122,6 +122,16 @@ class StudyRunner:
         self._changed.notify()
 
     def get_summary(self) -> StudySummary:
+        summary = self._get_own_summary()
+        is_too_late = summary.state == "learner" and self._has_finished_without_site()
+        return msgspec.structs.replace(summary, state="finished") if is_too_late else summary
+
+    def _has_finished_without_site(self) -> bool:
+        """The members serve nothing to a joiner that the last entry has not admitted, so its peer cannot know that."""
+        final_keys = found[0].studies[found[1]].final_keys if (found := self.find_study()) else ()
+        return bool(final_keys) and self._root.key not in final_keys
+
+    def _get_own_summary(self) -> StudySummary:
         summary = self._summary
         if self.peer is not None:
             state, round_number = get_peer_state(self.peer), self.peer.history.state.round
@@ -159,6 +169,8 @@ class StudyRunner:
         if (peer := self.peer) is None:
             cause = self._error or ("is starting" if self._is_founded else "waits for approvals")
             raise RequestError("recovering", f"the study {self.name!r} does not run yet: {cause}")
+        if get_peer_state(peer) == "learner" and self._has_finished_without_site():
+            raise RequestError("finished", f"the study {self.name!r} has finished before it could admit this site")
         was_passive, peer.links.is_passive = peer.links.is_passive, False
         if (was_suspended or was_passive) and request.method != "GET":
             await peer.stepper.wait_until(

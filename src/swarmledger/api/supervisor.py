@@ -104,20 +104,15 @@ class StudySupervisor:
                 summaries[study.name] = StudySummary(study.study_id.hex() or None, state)
         summaries |= {name: runner.get_summary() for name, runner in self.runners.items()}
         if has_left_study(self.root):
-            # The operator waits for this state, which no study can report that has never admitted the site.
-            founded_names = {
+            # The operator waits for this state, which a study that has never admitted the site cannot report.
+            founder_names = {
                 study.name
                 for proposal, _, study in iterate_studies(get_catalog(self.root))
                 if proposal.is_founder(self.root.key) and self._is_participant(proposal, study)
             }
-            for name, summary in summaries.items():
-                peer = self.runners[name].peer if name in self.runners else None
-                is_outsider = peer is not None and peer.key not in {
-                    *peer.history.state.members.keys,
-                    *peer.history.departures,
-                }
-                if name not in founded_names and (is_outsider or name not in self._founded_names):
-                    summaries[name] = msgspec.structs.replace(summary, state="removed")
+            for name in summaries.keys() - founder_names:
+                if summaries[name].state == "learner" or name not in self._founded_names:
+                    summaries[name] = msgspec.structs.replace(summaries[name], state="removed")
         return [
             {
                 "name": name,
