@@ -14,7 +14,7 @@ from swarmledger.cli.output import print_fields, print_json, print_line, print_r
 from swarmledger.cli.site_wide import map_studies
 from swarmledger.cli.studies import print_studies
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.text import format_approval, format_bytes, format_list
 
 _STATUS_FIELDS = ("name", "state", "voting", "trainer", "committed_round", "model_round", "last_merged_round", "leader")
@@ -146,6 +146,8 @@ def _check_studies(site_directory: Path, studies: list[dict[str, Any]], no_verif
     return [
         f"study {name}: {warning}"
         for name, result in results.items()
+        # That study has finished without admitting this site, which therefore has nothing to keep.
+        if not (isinstance(result, RequestError) and result.code == "finished")
         for warning in ([result] if isinstance(result, SwarmLedgerError) else result)
     ]
 
