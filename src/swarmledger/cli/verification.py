@@ -10,6 +10,7 @@ from swarmledger.cli.output import print_fields, print_json, print_line, print_t
 from swarmledger.cli.records import print_fork_notice, verify_stored_models
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors
+from swarmledger.ledger.commands.studies import iterate_studies
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.site.audit import create_bundle, find_model_round, read_bundle, verify_bundle
@@ -18,6 +19,7 @@ from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.site.founding import check_study_id
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
+from swarmledger.site.studies import has_genesis, list_founded_paths
 from swarmledger.site.verification import verify_ledger
 from swarmledger.text import format_list
 
@@ -31,7 +33,7 @@ from swarmledger.text import format_list
 def verify_command(
     site_directory: Path | None, bundle_path: Path | None, model_path: Path | None, study_id: str | None, as_json: bool
 ) -> None:
-    """Verify a site's hash chain, certificates and stored models, or an audit bundle."""
+    """Verify a site's hash chain, certificates and stored models, also of a consortium's studies, or a bundle."""
     if bundle_path is not None:
         expected_id = _read_study_id(site_directory) if study_id is None else study_id
         _verify_bundle_file(bundle_path, model_path, expected_id, as_json)
@@ -78,6 +80,49 @@ def _read_study_id(site_directory: Path | None) -> str | None:
 
 
 def _verify_site(site: Site, study_id: str | None, as_json: bool) -> None:
+    result = _verify_directory(site, study_id)
+    if site.read_genesis().is_consortium:
+        result["studies"] = studies = _verify_studies(site)
+        result["problems"] += [f"study {name}: {text}" for name, item in studies.items() for text in item["problems"]]
+        result["is_valid"] = not result["problems"]
+    if as_json:
+        print_json(result)
+    else:
+        print_fields({name: value for name, value in result.items() if not isinstance(value, list | dict)})
+        for name, item in {"": result, **result.get("studies", {})}.items():
+            if name and item["is_valid"]:
+                print_line(f"The study {name} is valid up to round {item['committed_round']}.")
+            if rounds := item.get("missing_model_rounds"):
+                subject = f"these retained rounds of {name}" if name else "these retained rounds"
+                print_line(f"This site lacks the models of {subject}: {format_list(rounds[::-1])}")
+    if result["problems"]:
+        raise SwarmLedgerError(f"verification failed: {format_list(result['problems'])}")
+
+
+def _verify_studies(site: Site) -> dict[str, dict[str, Any]]:
+    """The consortium's ledger names the studies, so that a backup which lacks one fails."""
+    key, results = site.read_public_key(), dict[str, dict[str, Any]]()
+    with SiteReader(site) as reader:
+        records = list(iterate_studies(reader.studies))
+    study_ids: dict[str, str | None] = dict.fromkeys(path.name for path in list_founded_paths(site))
+    for proposal, _, study in records:
+        if study.final_keys and key not in study.final_keys:
+            study_ids.pop(study.name, None)
+        elif study.study_id and proposal.find_consent(key) and not study.is_deleted:
+            study_ids[study.name] = study.study_id.hex()
+    for name, study_id in sorted(study_ids.items()):
+        try:
+            if not has_genesis(path := site.studies_path / name):
+                raise SwarmLedgerError(
+                    f"{path} is missing or incomplete; `swarmledger run` recovers it from the members"
+                )
+            results[name] = _verify_directory(Site(path), study_id)
+        except SwarmLedgerError as error:
+            results[name] = {"is_valid": False, "problems": [str(error)]}
+    return results
+
+
+def _verify_directory(site: Site, study_id: str | None) -> dict[str, Any]:
     with SiteReader(site, is_thorough=True) as reader:
         check_study_id(reader.genesis, study_id, site.genesis_path)
         problems = [reader.database_error] if reader.database_error else []
@@ -104,21 +149,15 @@ def _verify_site(site: Site, study_id: str | None, as_json: bool) -> None:
             missing_rounds = [item for item in missing_rounds if item in later_reader.history.retained.model_hashes]
     if lost_rounds := reader.list_retained_rounds(set(reader.lost_hashes) - set(report.valid_hashes)):
         problems.append(f"no member has the retained models of these rounds: {format_list(lost_rounds)}")
-    fields = {
+    return {
         "study_id": reader.history.state.study_id.hex(),
         "committed_round": reader.committed_round,
         "entry_hash": reader.history.state.entry_hash.hex(),
         "verified_model_count": len(report.valid_hashes),
         "is_valid": not problems,
+        "missing_model_rounds": missing_rounds,
+        "problems": problems,
     }
-    if as_json:
-        print_json({**fields, "missing_model_rounds": missing_rounds, "problems": problems})
-    else:
-        print_fields(fields)
-        if missing_rounds:
-            print_line(f"This site lacks the models of these retained rounds: {format_list(missing_rounds[::-1])}")
-    if problems:
-        raise SwarmLedgerError(f"verification failed: {format_list(problems)}")
 
 
 def _verify_bundle_file(bundle_path: Path, model_path: Path | None, study_id: str | None, as_json: bool) -> None:

@@ -15,6 +15,7 @@ from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.merge.codecs import estimate_update_size
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
+from swarmledger.site.studies import list_voting_paths
 from swarmledger.storage.capacity import compute_required_link_rate, estimate_rounds_until_full
 from swarmledger.text import format_bytes, format_duration, format_rate
 
@@ -93,6 +94,7 @@ def inspect_site(site: Site, extra_members: Sequence[Member], timeout_seconds: f
                 inspection.study_id = reader.genesis.origin.consortium_id
             if reader.genesis.is_consortium:
                 inspection.checks = [check for check in inspection.checks if not _is_about_training(check)]
+                inspection.checks += _check_studies(site, is_running=inspection.is_running)
     for name, problem in (("markers", describe_marker_removal()), ("vote_witness", describe_witness_problem(site))):
         if problem is not None:
             inspection.checks.append(Check(name, "warning", problem))
@@ -106,8 +108,20 @@ def inspect_site(site: Site, extra_members: Sequence[Member], timeout_seconds: f
 
 
 def _is_about_training(check: Check) -> bool:
-    """A consortium's own ledger has no trainer and no transfers. Its warnings include those of the studies."""
-    return check.name in ("link", "trainer") and check.outcome in ("ok", "unknown")
+    """A consortium's own ledger has no model, trainer or transfers. Its warnings include those of the studies."""
+    return check.name in ("disk", "link", "trainer") and check.outcome in ("ok", "unknown")
+
+
+def _check_studies(site: Site, *, is_running: bool) -> Iterator[Check]:
+    path = site.studies_path if site.studies_path.exists() else site.path
+    yield Check("disk", "ok", f"{format_bytes(shutil.disk_usage(path).free)} free for the studies")
+    for study_path in () if is_running else list_voting_paths(site):
+        try:
+            with SiteReader(Site(study_path)) as reader:
+                problems = [check for check in _check_stopped_peer(reader) if check.outcome in ("warning", "failed")]
+        except SwarmLedgerError as error:
+            problems = [Check("study", "failed", str(error))]
+        yield from (check._replace(message=f"study {study_path.name}: {check.message}") for check in problems)
 
 
 def _inspect_running_peer(site: Site, inspection: Inspection, timeout_seconds: float) -> None:

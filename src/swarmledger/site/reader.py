@@ -10,6 +10,7 @@ from typing import Any, Self
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.commands.records import list_evaluations
+from swarmledger.ledger.commands.studies import Catalog
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import CommittedDecision, CommittedEntry, Entry, Evaluation
 from swarmledger.ledger.governance import SignedApprovals
@@ -65,6 +66,8 @@ class SiteReader:
         """Those that may be in no entry yet."""
         self.addresses: dict[Key, str | None] = {}
         """The addresses that members have announced, which override those in the ledger."""
+        self.studies: Catalog = ()
+        """A consortium's proposals, with the decisions of the open round."""
         self.database_error: str | None = None
         self._database: Database | None = None
         try:
@@ -114,6 +117,7 @@ class SiteReader:
         self.pending_evaluations = list({item.signature: item for item in evaluations}.values())
         records = database.read_values(APPROVALS_PREFIX, SignedApprovals) if state.needs_import else []
         self.addresses = {record.signer: record.address for record in records} | dict(state.command_state.addresses)
+        self.studies = state.command_state.studies
 
     def __enter__(self) -> Self:
         return self
