@@ -9,7 +9,7 @@ from pathlib import Path
 
 import torch
 from torch import nn
-from torch.utils.data import DataLoader, TensorDataset
+from torch.utils.data import DataLoader, Subset, TensorDataset
 
 from swarmledger.demo.model import compute_auc
 from swarmledger.demo.scans import create_site_profile, generate_dataset, get_site_name
@@ -41,7 +41,6 @@ def train_site(arguments):
     site_name = get_site_name(arguments.site_directory)
     dataset = load_dataset(site_name, "train")
     validation_scans, validation_labels = load_dataset(site_name, "validation").tensors
-    loader = DataLoader(dataset, batch_size=16, shuffle=True, drop_last=True)
     model = create_model()
     optimizer = torch.optim.Adam(model.parameters(), lr=0.003)
 
@@ -58,6 +57,9 @@ def train_site(arguments):
         dry_run=arguments.dry_run,
     )
     callback.on_train_begin()  # swarm
+    # The study of one fold in a cross-validation leaves out a fifth of the scans.
+    indices = [index for index in range(len(dataset)) if index % 5 != callback.config.get("fold")]
+    loader = DataLoader(Subset(dataset, indices), batch_size=16, shuffle=True, drop_last=True)
     reported_round = None
     while not callback.should_stop:  # swarm
         for scans, labels in loader:

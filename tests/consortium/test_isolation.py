@@ -1,5 +1,6 @@
 """Failures, limits and the end of one study, and the loss of a site's disks."""
 
+import contextlib
 import re
 import shutil
 import sys
@@ -8,7 +9,7 @@ import pytest
 
 from harness.polling import wait_until
 from harness.processes import run_command, run_json_command
-from swarmledger.client.http import ApiConnection
+from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from tests.support.cluster import create_weights
 
 pytestmark = pytest.mark.slow
@@ -68,6 +69,7 @@ def test_site_recovers_all_studies_as_new_voters(create_consortium, loss):
     for study in studies:
         study.start_trainers()
         study.wait_for_round(2)
+    connections = [ApiConnection.from_site(study[1].path) for study in studies]
     site.kill()
     if loss == "disk":
         shutil.rmtree(site.path / "data")
@@ -83,6 +85,14 @@ def test_site_recovers_all_studies_as_new_voters(create_consortium, loss):
         study.wait_for_more_rounds(1)
         assert any(site.name in entry["new_incarnations"] for entry in study.assert_agreement())
     wait_until(lambda: not run_command("status", site.path, "--check", check=False).returncode, "a passing check")
+    # A running trainer follows the new tokens.
+    for connection in connections:
+        with contextlib.suppress(PeerUnreachableError):
+            connection.request_json("GET", "/v1/status")
+        assert connection.request_json("GET", "/v1/status")["voting"]
+    assert run_json_command("verify", site.path)["studies"].keys() == {"old", "new"}
+    shutil.rmtree(backup_path / "studies", ignore_errors=True)
+    assert "study old: " in run_command("verify", backup_path, check=False).stderr
 
 
 def test_founder_that_lost_its_disk_after_its_consent_does_not_vote_as_that_disk(create_consortium):

@@ -113,9 +113,7 @@ def _verify_studies(site: Site) -> dict[str, dict[str, Any]]:
     for name, study_id in sorted(study_ids.items()):
         try:
             if not has_genesis(path := site.studies_path / name):
-                raise SwarmLedgerError(
-                    f"{path} is missing or incomplete; `swarmledger run` recovers it from the members"
-                )
+                raise SwarmLedgerError(f"{path} is missing or incomplete; `swarmledger run` recovers it")
             results[name] = _verify_directory(Site(path), study_id)
         except SwarmLedgerError as error:
             results[name] = {"is_valid": False, "problems": [str(error)]}

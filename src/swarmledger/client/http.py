@@ -12,6 +12,7 @@ import os
 import selectors
 import socket
 import ssl
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -28,6 +29,7 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 URL_VARIABLE = "SWARMLEDGER_URL"
 TOKEN_FILE_VARIABLE = "SWARMLEDGER_TOKEN_FILE"
 # A peer on [::] also accepts IPv4, and some machines have no ::1.
+_NEW_TOKEN_SECONDS = 5.0
 _LOOPBACK_BY_WILDCARD = {"": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "127.0.0.1"}
 _MAX_ERROR_BYTES = 65536
 
@@ -62,6 +64,7 @@ class ApiConnection:
         self.max_timeout_seconds = math.inf
         self._token = token
         self._verification = verification
+        self._study_token_path: Path | None = None
 
     @classmethod
     def from_site(cls, site_directory: Path) -> Self:
@@ -75,7 +78,10 @@ class ApiConnection:
         if certificate is not None and not (isinstance(certificate, str) and certificate.isprintable()):
             raise SwarmLedgerError(f"api_tls_certificate in {settings_path} must be a path, got {certificate!r}")
         verification = None if certificate is None else PinnedCertificate(site_directory.absolute() / certificate)
-        return cls(*address, read_token(site_directory / "api.token"), site_directory, verification)
+        connection = cls(*address, read_token(site_directory / "api.token"), site_directory, verification)
+        if settings.get("is_consortium_study"):
+            connection._study_token_path = site_directory.absolute() / "api.token"
+        return connection
 
     @classmethod
     def from_environment(cls, environment: Mapping[str, str] = os.environ) -> Self:
@@ -160,6 +166,8 @@ class ApiConnection:
                         if on_sent is not None:
                             on_sent(connection.sock)
                     response.begin()
+                    if response.status == 401 and self._reload_study_token():
+                        raise PeerUnreachableError(f"the peer at {self.url} is recreating the study's directory")
                     if response.status >= 300:
                         raise self._read_error(response)
                     yield response
@@ -179,6 +187,17 @@ class ApiConnection:
         stream: socket.socket = connection.sock
         stream.settimeout(None)
         return stream
+
+    def _reload_study_token(self) -> bool:
+        """Return whether to retry. After a wipe or a restore, the peer writes a study's token and then accepts it."""
+        if (path := self._study_token_path) is None:
+            return False
+        try:
+            age_seconds = time.time() - path.stat().st_mtime
+            previous_token, self._token = self._token, read_token(path)
+        except (OSError, SwarmLedgerError):
+            return True
+        return self._token != previous_token or 0 <= age_seconds < _NEW_TOKEN_SECONDS
 
     def _send_headers(
         self, connection: http.client.HTTPConnection, method: str, path: str, headers: Mapping[str, str]

@@ -180,7 +180,7 @@ class TransferScheduler:
 
     @property
     def reply_seconds(self) -> float:
-        """How long a healthy peer takes at most to start its reply over a link that only the site's other studies use."""
+        """How long a healthy peer takes at most to start its reply if only other studies use the link."""
         return self._router.links.round_trip_seconds + tuning.SCHEDULER_TICK_SECONDS * self._shared_link.share_count
 
     @property
