@@ -22,10 +22,9 @@ from swarmledger.ledger.signing import Key
 from swarmledger.peer.approvals import propose_change, withdraw_approval
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import get_latest_round, has_left_study
-from swarmledger.runtime.tasks import run_until_first
 from swarmledger.text import format_list
 
-_MIN_GAP_SECONDS = 0.25
+_POLL_SECONDS = 0.5
 
 
 def list_removed_members(consortium: History, study: History) -> list[Member]:
@@ -100,27 +99,26 @@ class MemberReconciler:
         self._last_permitted_round = 0
 
     async def run(self) -> None:
-        root, peer = self._root, self._peer
+        root, peer, handled_version = self._root, self._peer, None
 
         def get_version() -> object:
             return root.history.state.position, peer.history.state.position, root.history.is_complete
 
-        def has_changed() -> bool:
-            return get_version() != version
+        def needs_poll() -> bool:
+            return not peer.replica.idleness.is_sleeping or get_version() != handled_version
 
         while True:
-            version = get_version()
-            if not list_removed_members(root.history, peer.history):
-                self._last_permitted_round = peer.history.state.round + 1
-            try:
-                await self._reconcile_study()
-            except RequestError as error:
-                self.obstacle = str(error)
-                await asyncio.sleep(peer.replica.detector.timeout_seconds / 2)
-            else:
-                self.obstacle = None
-                await run_until_first(root.stepper.wait_until(has_changed), peer.stepper.wait_until(has_changed))
-            await asyncio.sleep(_MIN_GAP_SECONDS)
+            if (version := get_version()) != handled_version:
+                if not list_removed_members(root.history, peer.history):
+                    self._last_permitted_round = peer.history.state.round + 1
+                try:
+                    await self._reconcile_study()
+                    handled_version, self.obstacle = version, None
+                except RequestError as error:
+                    self.obstacle = str(error)
+                    await asyncio.sleep(peer.replica.detector.timeout_seconds / 2)
+            await asyncio.sleep(_POLL_SECONDS)
+            await root.stepper.wait_until(needs_poll)
 
     def find_update_hold(self, round_number: int) -> str | None:
         """Return why this site sends no update for a round.
