@@ -220,6 +220,10 @@ SCRATCH_MEMORY_BYTES = 128 * MIB
 KEPT_PLAN_COUNT = 4
 # The bytes that a worker thread takes at once: a few milliseconds, so that the stages overlap.
 WORK_BATCH_BYTES = 4 * MIB
+# Each batch and each request waits several times for the GIL, so a large model has this many batches, up to a size
+# that bounds their buffers. See journal/large-models.md.
+LARGE_MODEL_BATCH_COUNT = 256
+MAX_BATCH_BYTES = 16 * MIB
 # Below this size, handing work to a thread costs about as much as the work (journal/native-batches.md).
 INLINE_WORK_BYTES = 1 * MIB
 # Three compute threads fill a link of 1 Gbit/s, and with a small model further ones only compete for the GIL. A large
@@ -233,7 +237,7 @@ BLOCKING_THREAD_COUNT = 10
 # For how many rounds a trainer can ask what became of its update.
 REMEMBERED_ROUND_COUNT = 1024
 
-assert INLINE_WORK_BYTES < WORK_BATCH_BYTES < SCRATCH_MEMORY_BYTES
+assert INLINE_WORK_BYTES < WORK_BATCH_BYTES < MAX_BATCH_BYTES < SCRATCH_MEMORY_BYTES
 
 # The ledger.
 

@@ -18,7 +18,6 @@ import weakref
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
 from aiohttp import web
 
 from swarmledger import channels
@@ -27,7 +26,7 @@ from swarmledger.errors import RequestError
 from swarmledger.files import SECRET_MODE
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
-from swarmledger.storage.ranges import allocate_buffer, choose_batch_bytes
+from swarmledger.storage.ranges import allocate_buffer, choose_batch_bytes, copy_ranges
 
 BODY_IDLE_TIMEOUT_SECONDS = 60.0
 _MAX_CHANNEL_COUNT = 8
@@ -61,8 +60,7 @@ class Channel:
             os.posix_fallocate(file.fileno(), 0, channels.SLOT_COUNT * slot_bytes)
             # Reading a mapping of a truncated file would kill the peer with SIGBUS.
             fcntl.fcntl(file, _F_ADD_SEALS, _F_SEAL_SHRINK | _F_SEAL_GROW | _F_SEAL_SEAL)
-            ring = mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)
-            self._slots = np.frombuffer(ring, np.uint8).reshape(channels.SLOT_COUNT, slot_bytes)
+            self._ring = memoryview(mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ))
             self._send_descriptor(file.fileno())
 
     @property
@@ -85,8 +83,7 @@ class Channel:
             sent_offset, byte_count, digest = channels.BLOCK_MESSAGE.unpack(message)
             if sent_offset == offset and 0 < byte_count <= min(self.slot_bytes, max_byte_count):
                 block = allocate_buffer(byte_count)
-                # NumPy copies without the GIL.
-                np.frombuffer(block, np.uint8)[:] = self._slots[self._slot_index, :byte_count]
+                copy_ranges(block, [(0, self._ring[self._slot_index * self.slot_bytes :][:byte_count])])
                 self._stream.send(channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT)
                 self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
                 return block, digest

@@ -235,9 +235,8 @@ class Download:
         store, decoder = self._services.store, self._services.decoder
         assert self._assembly is not None, f"a download in the state {self.state.name} got chunks"
         try:
-            decode_batch = functools.partial(decoder.decode_batch, batch, self._manifest)
             with store.invalidate_on_corruption():
-                await self._assembly.add_chunks(len(batch.indices), decode_batch)
+                await self._assembly.add_chunks(len(batch.indices), decoder.decode_reply(batch, self._manifest))
         except RpcError:
             # The base is not verified when it is read, because the result is.
             if batch.base is not None and batch.base.model_hash in store.held:

@@ -32,7 +32,9 @@ from swarmledger.protocol.attestations import Attestation
 from swarmledger.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
-"""The limit on the decoded size of the chunks in one request."""
+"""The limit on the decoded size of the chunks in one request. `get_max_request_chunks` raises it for a large model."""
+_LARGE_MODEL_REQUEST_COUNT = 128
+_MAX_LARGE_REQUEST_BYTES = 4 * MAX_REQUEST_BYTES
 
 
 class ModelId(Record, frozen=True):
@@ -561,7 +563,8 @@ class ChunkReply(Record, frozen=True):
 
 
 def get_max_request_chunks(layout: ModelLayout) -> int:
-    return max(1, MAX_REQUEST_BYTES // layout.chunk_size)
+    byte_count = min(max(layout.data_size // _LARGE_MODEL_REQUEST_COUNT, MAX_REQUEST_BYTES), _MAX_LARGE_REQUEST_BYTES)
+    return max(1, byte_count // layout.chunk_size)
 
 
 Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNotice | CommandBatch

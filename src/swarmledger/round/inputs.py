@@ -169,7 +169,8 @@ class Inputs:
             fetch_spec.chunks.store_chunks(dict(zip(indices, chunks, strict=True)))
 
         byte_count = sum(len(chunk.data) for chunk in chunks)
-        await self._runtime.run_compute(0 if fetch_spec.chunks.has_memory_for(byte_count) else byte_count, store_chunks)
+        is_inline = byte_count <= tuning.INLINE_WORK_BYTES and fetch_spec.chunks.has_memory_for(byte_count)
+        await self._runtime.run_compute(0 if is_inline else byte_count, store_chunks)
         fetch_spec.chunks.changed.notify()
         self.changed.notify()
         return byte_count

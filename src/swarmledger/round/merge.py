@@ -7,7 +7,6 @@ import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
-from swarmledger import tuning
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader, has_index_conflict
 from swarmledger.ledger.state import StudyState
@@ -24,6 +23,7 @@ from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import run_until_first
 from swarmledger.runtime.threads import count_merge_jobs
 from swarmledger.storage.models import CorruptModelError, StoredModel
+from swarmledger.storage.ranges import get_max_batch_bytes
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, load_chunk_sets, verify_memory
 from swarmledger.transfer.scheduler import Priority
 
@@ -178,7 +178,8 @@ class Merge:
             """Return how many chunks' inputs a thread loads at once."""
             next_indices = list_ready_indices()
             input_bytes = sum(chunks.count_bytes(next_indices) for chunks in inputs)
-            return max(1, 4 * tuning.WORK_BATCH_BYTES // (input_bytes + 3 * self._store.files.layout.chunk_size))
+            layout = self._store.files.layout
+            return max(1, 4 * get_max_batch_bytes(layout) // (input_bytes + 3 * layout.chunk_size))
 
         def list_ready_indices(max_count: int = 1) -> list[int]:
             if self._health.is_faulty:

@@ -11,7 +11,7 @@ from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks, split_digests
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import File, LocalFile
-from swarmledger.tuning import WORK_BATCH_BYTES
+from swarmledger.tuning import LARGE_MODEL_BATCH_COUNT, MAX_BATCH_BYTES, WORK_BATCH_BYTES
 
 # The batches in flight are then a small part of a small model.
 _MIN_BATCH_COUNT = 32
@@ -27,13 +27,26 @@ class ReadRanges(NamedTuple):
 
 def choose_batch_bytes(layout: ModelLayout) -> int:
     """Return the size of one job's input, in whole chunks."""
-    byte_count = min(layout.data_size // _MIN_BATCH_COUNT, WORK_BATCH_BYTES)
+    byte_count = min(layout.data_size // _MIN_BATCH_COUNT, get_max_batch_bytes(layout))
     return max(1, byte_count // layout.chunk_size) * layout.chunk_size
+
+
+def get_max_batch_bytes(layout: ModelLayout) -> int:
+    return min(max(layout.data_size // LARGE_MODEL_BATCH_COUNT, WORK_BATCH_BYTES), MAX_BATCH_BYTES)
 
 
 def allocate_buffer(byte_count: int) -> memoryview:
     """Return a buffer with any contents. From 4 MiB on, NumPy's allocator calls madvise while it holds the GIL."""
     return memoryview(native.allocate_buffer(byte_count))
+
+
+def copy_ranges(target: memoryview, ranges: Sequence[tuple[int, Buffer]]) -> None:
+    """Copy each (offset, data) into `target`."""
+    if native.HAS_BATCH_IO:
+        native.batch.copy_ranges(target, tuple((data, offset) for offset, data in ranges))
+    else:
+        for offset, data in ranges:
+            target[offset : offset + len(data)] = data
 
 
 def read_ranges(file: File, ranges: Sequence[tuple[int, int]], *, with_digests: bool = False) -> ReadRanges:

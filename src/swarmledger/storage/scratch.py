@@ -24,13 +24,13 @@ from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import Disk, File
 from swarmledger.storage.extents import ExtentAllocator
-from swarmledger.storage.ranges import load_page_cache, read_ranges, write_ranges
+from swarmledger.storage.ranges import copy_ranges, load_page_cache, read_ranges, write_ranges
 from swarmledger.tuning import WORK_BATCH_BYTES
 
 _ALIGNMENT_BYTES = 8
-# Small chunks that are stored together share an extent, because allocating one costs more than copying this much.
-_SHARED_EXTENT_BYTES = 128 * 1024
-_MIN_EXTENT_COUNT = 64
+# Chunks that are stored together share an extent of up to this part of the memory, because allocating one takes longer
+# than copying a chunk, and holds the GIL.
+_MIN_EXTENT_COUNT = 32
 _HUGE_PAGE_BYTES = 2 * 1024 * 1024
 
 
@@ -40,12 +40,19 @@ class ScratchReleasedError(TransientError):
 
 @dataclasses.dataclass(eq=False)
 class FileChunk:
-    """A chunk in a file. `digest` is that of its bytes."""
+    """A chunk in a file. `digest` is that of its bytes. Its space stays allocated while `extent` is referenced."""
 
     file: File
     offset: int
     byte_count: int
     digest: bytes
+    extent: "_FileExtent | None" = None
+
+
+@dataclasses.dataclass(eq=False)
+class _FileExtent:
+    file: File
+    offset: int
 
 
 StoredChunk = Buffer | FileChunk
@@ -88,13 +95,13 @@ class _Space:
         self.memory_extents.free_with_owner(array, offset, byte_count)
         return array.data
 
-    def allocate_file_chunk(self, byte_count: int, digest: bytes) -> FileChunk:
+    def allocate_file_extent(self, byte_count: int) -> _FileExtent:
         file = self.get_file()
         offset = self.file_extents.allocate_extent(byte_count)
         assert offset is not None
-        chunk = FileChunk(file, offset, byte_count, digest)
-        self.file_extents.free_with_owner(chunk, offset, byte_count)
-        return chunk
+        extent = _FileExtent(file, offset)
+        self.file_extents.free_with_owner(extent, offset, byte_count)
+        return extent
 
     def touch_pages(self, end_offset: int) -> bool:
         """Fault in the next batch of pages that no chunk has used. Return whether any was left below `end_offset`."""
@@ -160,7 +167,7 @@ class Scratch:
         space = self._space
         stored: list[StoredChunk] = []
         spilled: list[tuple[FileChunk, Buffer]] = []
-        extent_bytes = min(_SHARED_EXTENT_BYTES, space.memory_budget_bytes // _MIN_EXTENT_COUNT)
+        extent_bytes = space.memory_budget_bytes // _MIN_EXTENT_COUNT
         run_length = max(1, extent_bytes // max([1, *(len(data) for data, _ in chunks)]))
         for start in range(0, len(chunks), run_length):
             run = chunks[start : start + run_length]
@@ -168,14 +175,17 @@ class Scratch:
             with space.lock:
                 self._check_usable()
                 self._is_used = True
-                if is_rarely_read or (extent := space.allocate_memory(offsets[-1])) is None:
-                    spilled += [(space.allocate_file_chunk(len(data), digest), data) for data, digest in run]
-                    stored += [chunk for chunk, _ in spilled[-len(run) :]]
+                if is_rarely_read or (memory := space.allocate_memory(offsets[-1])) is None:
+                    extent = space.allocate_file_extent(offsets[-1])
+                    for offset, (data, digest) in zip(offsets, run, strict=False):
+                        chunk = FileChunk(extent.file, extent.offset + offset, len(data), digest, extent)
+                        stored.append(chunk)
+                        spilled.append((chunk, data))
                     continue
-            for offset, (data, _) in zip(offsets, run, strict=False):
-                view = extent[offset : offset + len(data)]
-                view[:] = data
-                stored.append(view.toreadonly())
+            ranges = [(offset, data) for offset, (data, _) in zip(offsets, run, strict=False)]
+            copy_ranges(memory, ranges)
+            view = memory.toreadonly()
+            stored += [view[offset : offset + len(data)] for offset, data in ranges]
         unhashed = [(chunk, data) for chunk, data in spilled if not chunk.digest]
         for (chunk, _), digest in zip(unhashed, hash_chunks([data for _, data in unhashed]), strict=True):
             chunk.digest = digest

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import hashlib
 import threading
-from collections.abc import Callable
+from collections.abc import Iterator
 
 from swarmledger import tuning
 from swarmledger.merge.schema import Buffer
@@ -66,10 +66,10 @@ class ModelAssembly:
     def hashed_count(self) -> int:
         return self._file_hash.chunk_count
 
-    async def add_chunks(self, chunk_count: int, decode_chunks: Callable[[], DecodedChunks]) -> None:
-        """Run `decode_chunks` through `Runtime.run_compute`, and write its result."""
+    async def add_chunks(self, chunk_count: int, batches: Iterator[DecodedChunks]) -> None:
+        """Advance `batches` through `Runtime.run_compute`, and write each before the next is decoded."""
         if not self._is_closed:
-            self._writes.add(write := self._context.tasks.start_task(self._write_chunks(chunk_count, decode_chunks)))
+            self._writes.add(write := self._context.tasks.start_task(self._write_chunks(chunk_count, batches)))
             write.add_done_callback(self._writes.discard)
             await asyncio.shield(write)
 
@@ -86,12 +86,17 @@ class ModelAssembly:
         manifest = b"".join(self.digests[index] for index in range(self._layout.chunk_count))
         return StoredModel(self._file_hash.sha256.digest(), manifest, self._content)
 
-    async def _write_chunks(self, chunk_count: int, decode_chunks: Callable[[], DecodedChunks]) -> None:
-        def decode_and_write() -> dict[int, bytes]:
-            chunks = {} if self._is_closed else decode_chunks()
+    async def _write_chunks(self, chunk_count: int, batches: Iterator[DecodedChunks]) -> None:
+        def write_batch(chunks: DecodedChunks) -> dict[int, bytes]:
             if not self._content.is_view:
                 self._content.write_chunks({index: data for index, (data, _) in chunks.items()})
             return {index: digest for index, (_, digest) in chunks.items()}
+
+        def decode_and_write() -> dict[int, bytes]:
+            digests: dict[int, bytes] = {}
+            while not self._is_closed and (written := write_batch(next(batches, {}))):
+                digests |= written
+            return digests
 
         byte_count = chunk_count * self._layout.chunk_size
         self._record_chunks(await self._context.runtime.run_compute(byte_count, decode_and_write))

@@ -1,7 +1,8 @@
 """Decodes and verifies the chunks of a model. It has no event loop state, so worker threads may run it concurrently."""
 
 import functools
-from collections.abc import Callable, Mapping, Sequence
+import math
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmledger.merge.codecs import create_codec
@@ -10,6 +11,7 @@ from swarmledger.merge.manifest import get_digest, hash_chunks
 from swarmledger.merge.schema import Buffer, SchemaError
 from swarmledger.merge.steps import run_batch
 from swarmledger.storage.models import StoredModel
+from swarmledger.storage.ranges import get_max_batch_bytes
 from swarmledger.transfer.chunks import EncodedChunk
 from swarmledger.transport.rpc import RpcError
 
@@ -18,7 +20,7 @@ DecodedChunks = dict[int, tuple[Buffer, bytes]]
 
 
 class ChunkBatch(NamedTuple):
-    """The chunks of one reply, which are the unit of decoding and writing. They are encoded against `base`.
+    """The chunks of one reply, which one job decodes and writes. They are encoded against `base`.
 
     `on_verified` gets the chunks once their decoded bytes have the expected digests, in the thread that decodes them.
     """
@@ -36,6 +38,14 @@ class ChunkDecoder:
         self._layout = layout
         # Decoding depends on neither the merge rule nor the seed.
         self._get_codec = functools.cache(lambda encoding: create_codec(layout, encoding, "mean", None, b""))
+
+    def decode_reply(self, batch: ChunkBatch, manifest: bytes) -> Iterator[DecodedChunks]:
+        """Yield the results of `decode_batch` for equal parts of `batch`, whose decoded size is bounded."""
+        part_count = math.ceil(len(batch.indices) * self._layout.chunk_size / get_max_batch_bytes(self._layout))
+        length = math.ceil(len(batch.indices) / part_count)
+        for start in range(0, len(batch.indices), length):
+            part = slice(start, start + length)
+            yield self.decode_batch(batch._replace(indices=batch.indices[part], chunks=batch.chunks[part]), manifest)
 
     def decode_batch(self, batch: ChunkBatch, manifest: bytes) -> DecodedChunks:
         """Raise RpcError unless each chunk has its digest: that in `manifest`, or if that is empty its sender's."""

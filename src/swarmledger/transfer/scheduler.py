@@ -21,12 +21,18 @@ from swarmledger import tuning
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.protocol.hedging import compute_hedge_time
-from swarmledger.protocol.messages import get_max_request_chunks
+from swarmledger.protocol.messages import MAX_REQUEST_BYTES, get_max_request_chunks
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transfer.sharing import SharedLink
-from swarmledger.transfer.windows import BackfillWindow, compute_request_bytes, compute_window_bytes, is_transfer_tail
+from swarmledger.transfer.windows import (
+    BackfillWindow,
+    compute_loopback_window_bytes,
+    compute_request_bytes,
+    compute_window_bytes,
+    is_transfer_tail,
+)
 from swarmledger.transport.network import Traffic
 from swarmledger.transport.router import Router
 from swarmledger.transport.rpc import RpcError
@@ -218,13 +224,15 @@ class TransferScheduler:
             self.cancel_transfer(transfer)
 
     def _get_window_bytes(self) -> float:
+        if not self._traffic.remote_bytes_received:
+            return compute_loopback_window_bytes(self._layout)
         return compute_window_bytes(self._layout, self._bandwidth.download_rate, self._router.links.round_trip_seconds)
 
     def _get_batch_size(self, transfer: Transfer, key: Key) -> int:
         """A request covers several chunks if the link is fast enough that the processor is the limit."""
         link, max_count = self._router.find_route(key), get_max_request_chunks(self._layout)
         if link is not None and link.connection.is_loopback:
-            return max_count
+            return max(1, min(int(MAX_REQUEST_BYTES / transfer.chunk_bytes), max_count))
         # Concurrent studies overlap each other's stages. Their first requests stay small, for an early first reply.
         growth = 1 + transfer.issued_counts[key] * tuning.MIN_REQUESTS_PER_SHARE / transfer.chunks_per_source
         byte_count = compute_request_bytes(

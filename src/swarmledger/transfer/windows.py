@@ -13,6 +13,11 @@ def compute_window_bytes(layout: ModelLayout, download_rate: float | None, round
     return min(max(byte_count, tuning.MIN_WINDOW_BYTES, 3 * layout.chunk_size), tuning.MAX_WINDOW_BYTES)
 
 
+def compute_loopback_window_bytes(layout: ModelLayout) -> float:
+    """Loopback has no rate. A request stays in the window until a thread has processed its reply."""
+    return max(compute_window_bytes(layout, None, 0), min(layout.data_size / 64, tuning.MAX_WINDOW_BYTES))
+
+
 def compute_request_bytes(share_bytes: float, download_rate: float, round_trip_seconds: float) -> float:
     """Return the size of one request to a source that has to send `share_bytes` of the object in all."""
     path_bytes = download_rate * (tuning.QUEUE_SECONDS + round_trip_seconds)

@@ -140,6 +140,27 @@ static PyObject *call_xor_buffers(PyObject *module, PyObject *arguments) {
     return result;
 }
 
+/* Takes a target, and a tuple of (buffer, offset in the target). A short copy takes less time than passing the GIL. */
+static PyObject *call_copy_ranges(PyObject *module, PyObject *arguments) {
+    enum { MIN_RELEASED_BYTES = 512 * 1024 };
+    PyObject *tuple, *result = NULL;
+    Py_buffer target;
+    RangeList list = {0};
+    if (!PyArg_ParseTuple(arguments, "w*O!", &target, &PyTuple_Type, &tuple)) return NULL;
+    if (parse_ranges(&list, tuple, "(y*L)")) {
+        int is_valid = 1;
+        for (Range *range = list.ranges; range < list.ranges + list.count; range++)
+            is_valid &= range->offset >= 0 && range->offset <= target.len - range->buffer.len;
+        PyThreadState *state = target.len < MIN_RELEASED_BYTES ? NULL : PyEval_SaveThread();
+        for (Range *range = list.ranges; is_valid && range < list.ranges + list.count; range++)
+            memmove((uint8_t *)target.buf + range->offset, range->buffer.buf, range->buffer.len);
+        if (state) PyEval_RestoreThread(state);
+        result = is_valid ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "a range is outside the target");
+    }
+    release_ranges(&list), PyBuffer_Release(&target);
+    return result;
+}
+
 /* Takes a size. Returns a bytearray with arbitrary contents. */
 static PyObject *call_allocate_buffer(PyObject *module, PyObject *arguments) {
     Py_ssize_t size;
@@ -148,6 +169,7 @@ static PyObject *call_allocate_buffer(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef methods[] = {
     {"allocate_buffer", call_allocate_buffer, METH_VARARGS, NULL},
+    {"copy_ranges", call_copy_ranges, METH_VARARGS, NULL},
     {"xor_buffers", call_xor_buffers, METH_VARARGS, NULL},
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"write_ranges", call_write_ranges, METH_VARARGS, NULL},
