@@ -1,6 +1,10 @@
 /* The flags of a chunk's matrices. constraints.py describes them, and gives the same bytes in NumPy. */
 #include "kernels.h"
 
+#ifdef HAS_AVX2_DISPATCH
+#include <immintrin.h>
+#endif
+
 enum { BLOCK_SIZE = 128, PIECE_SIZE = 2048, WORD_BITS = 56 };
 
 /* The bitmaps of one chunk. `flags`, `defaults` and `other` each have `size` bytes and their padding. */
@@ -90,9 +94,26 @@ INLINE void compare_elements(uint8_t *restrict flags, const uint8_t *data, const
     })
 }
 
+#ifdef HAS_AVX2_DISPATCH
+/* Like pack_flags, four bytes at a time. Returns the number of written bytes. */
+__attribute__((target("avx2"))) static int pack_flags_avx2(uint8_t *bitmap, const uint8_t *flags, int byte_count) {
+    const int64_t low = 0x0001020304050607, high = 0x08090A0B0C0D0E0F;
+    const __m256i order = _mm256_setr_epi64x(low, high, low, high);
+    for (int i = 0; i < byte_count / 4; i++) {
+        __m256i reversed = _mm256_shuffle_epi8(_mm256_loadu_si256((const __m256i *)flags + i), order);
+        ((Int32 *)bitmap)[i] = _mm256_movemask_epi8(_mm256_slli_epi16(reversed, 7));
+    }
+    return byte_count & ~3;
+}
+#endif
+
 /* The first of eight flags becomes the highest bit of a byte. */
 INLINE void pack_flags(uint8_t *restrict bitmap, const uint8_t *flags, int byte_count) {
-    for (int i = 0; i < byte_count; i++) bitmap[i] = ((const Uint64 *)flags)[i] * UINT64_C(0x8040201008040201) >> 56;
+    int start = 0;
+#ifdef HAS_AVX2_DISPATCH
+    if (__builtin_cpu_supports("avx2")) start = pack_flags_avx2(bitmap, flags, byte_count);
+#endif
+    for (int i = start; i < byte_count; i++) bitmap[i] = ((const Uint64 *)flags)[i] * UINT64_C(0x8040201008040201) >> 56;
 }
 
 /* Evaluates `statement` with the `index`, byte `offset` and element `count` of each block of `run`. */

@@ -128,13 +128,19 @@ INLINE int has_zero(const uint8_t *base, int count, ElementType type) {
     return type == F64 || !minimum || !short_minimum;
 }
 
+/* The high half of a difference's magnitude, which is 0 only for 0. A vector holds twice as many as differences. */
+INLINE uint32_t get_magnitude_key(double difference) {
+    uint64_t bits = BIT_CAST(double, uint64_t, difference);
+    return ((uint32_t)(bits >> 32) & INT32_MAX) | ((uint32_t)bits != 0);
+}
+
 /* Returns whether the base has zeros, and none of them changes. */
-INLINE int are_zeros_kept(const double *differences, const uint8_t *base, int count, ElementType type) {
+INLINE int are_zeros_kept(const uint32_t *keys, const uint8_t *base, int count, ElementType type) {
     if (!has_zero(base, count, type)) return 0;
-    int64_t zero_count = 0, kept_count = 0;
+    int zero_count = 0, kept_count = 0;
     for (int i = 0; i < count; i++) {
-        int64_t is_zero = load_float(base, i, type) == 0;
-        zero_count += is_zero, kept_count += is_zero & (differences[i] == 0);
+        int is_zero = load_float(base, i, type) == 0;
+        zero_count += is_zero, kept_count += is_zero & (keys[i] == 0);
     }
     return zero_count && kept_count == zero_count;
 }
@@ -147,13 +153,13 @@ INLINE int has_nonzero(const uint8_t *base, int start, int stop, ElementType typ
 /* Writes the ranges of unchanged elements, and returns their number. The flags are padded with MIN_RANGE_LENGTH
  * unchanged elements, so a range at either end of the block has no minimum length. Each range contains a whole word
  * of flags, which avoids an unpredictable branch for each element. */
-INLINE int write_ranges(uint8_t *restrict bounds, const double *differences, int keeps_zeros, Int2Block block) {
+INLINE int write_ranges(uint8_t *restrict bounds, const uint32_t *keys, int keeps_zeros, Int2Block block) {
     enum { FLAGS_PER_WORD = 8, FIRST_INDEX = FLAGS_PER_WORD + MIN_RANGE_LENGTH };
     uint64_t words[(INT2_BLOCK_SIZE + 2 * FIRST_INDEX) / FLAGS_PER_WORD];
     uint8_t *is_changed = (uint8_t *)words + FIRST_INDEX;
     memset(words, 1, sizeof(words));
     memset(is_changed - MIN_RANGE_LENGTH, 0, (size_t)block.count + 2 * MIN_RANGE_LENGTH);
-    for (int i = 0; i < block.count; i++) is_changed[i] = differences[i] != 0;
+    for (int i = 0; i < block.count; i++) is_changed[i] = keys[i] != 0;
     int range_count = 0;
     for (int index = 1; index < (int)(sizeof(words) / sizeof(*words)); index++) {
         if (words[index]) continue;
@@ -172,29 +178,30 @@ INLINE int write_ranges(uint8_t *restrict bounds, const double *differences, int
 }
 
 /* Returns the mask's size, or 0 if it selects no element. */
-INLINE size_t write_mask(uint8_t *restrict mask, const double *differences, Int2Block block) {
-    int keeps_zeros = DISPATCH_FLOAT(block.type, are_zeros_kept, differences, block.base, block.count);
-    int range_count = write_ranges(mask + 1, differences, keeps_zeros, block);
+INLINE size_t write_mask(uint8_t *restrict mask, const uint32_t *keys, Int2Block block) {
+    int keeps_zeros = DISPATCH_FLOAT(block.type, are_zeros_kept, keys, block.base, block.count);
+    int range_count = write_ranges(mask + 1, keys, keeps_zeros, block);
     mask[0] = (uint8_t)(range_count | (keeps_zeros ? KEEPS_ZEROS : 0));
     return mask[0] ? 1 + 2 * (size_t)range_count : 0;
 }
 
 INLINE size_t write_record(uint8_t *restrict record, double *restrict differences, Int2Block block) {
-    int64_t amplitude_bits = 0, unchanged_count = 0;
+    _Alignas(64) uint32_t keys[INT2_BLOCK_SIZE];
+    uint32_t max_key = 0, min_key = UINT32_MAX;
     for (int i = 0; i < block.count; i++) {
-        int64_t bits = BIT_CAST(double, int64_t, differences[i]) & INT64_MAX;
-        amplitude_bits = bits > amplitude_bits ? bits : amplitude_bits;
-        unchanged_count += bits == 0;
+        keys[i] = get_magnitude_key(differences[i]);
+        max_key = keys[i] > max_key ? keys[i] : max_key;
+        min_key = keys[i] < min_key ? keys[i] : min_key;
     }
-    if (amplitude_bits < BIT_CAST(double, int64_t, 1 / MAX_DIFFERENCE)) return 0;
-    if (amplitude_bits > BIT_CAST(double, int64_t, MAX_DIFFERENCE)) {
-        amplitude_bits = BIT_CAST(double, int64_t, MAX_DIFFERENCE);
+    if (max_key < get_magnitude_key(1 / MAX_DIFFERENCE)) return 0;
+    if (max_key > get_magnitude_key(MAX_DIFFERENCE)) {
+        max_key = get_magnitude_key(MAX_DIFFERENCE);
         for (int i = 0; i < block.count; i++) differences[i] = clamp_magnitude(differences[i], MAX_DIFFERENCE);
     }
-    double unit = BIT_CAST(int64_t, double, amplitude_bits >> 52 << 52);
+    double unit = BIT_CAST(uint64_t, double, (uint64_t)(max_key >> 20) << 52);
     double scale = unit * DISPATCH_AVX512(encode_values, block, record + SCALE_BYTES, differences, 1 / unit);
     size_t size = SCALE_BYTES + 4 * (size_t)count_code_words(block.count);
-    size_t mask_size = unchanged_count ? write_mask(record + size, differences, block) : 0;
+    size_t mask_size = min_key ? 0 : write_mask(record + size, keys, block);
     uint64_t scale_bits = (BIT_CAST(double, uint64_t, scale) + (UINT64_C(1) << (SCALE_SHIFT - 1))) >> SCALE_SHIFT;
     *(Uint16 *)record = (uint16_t)((scale_bits - SCALE_BIAS) | (mask_size ? HAS_MASK : 0));
     return size + mask_size;

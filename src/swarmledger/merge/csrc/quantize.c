@@ -273,10 +273,30 @@ INLINE double limit_magnitude(double value, double limit) {
     return copysign(BIT_CAST(int64_t, double, bits < limit_bits ? bits : limit_bits), value);
 }
 
+/* Rounds each sum to odd with 24 bits, from which one rounding to 8 bits gives the nearest bfloat16. That step takes
+ * half as many vectors. Returns 0 if a sum is subnormal as a float32, or needs the limit.
+ */
+INLINE int add_to_bfloat16(uint8_t *restrict output, const uint8_t *base, const double *differences, int count) {
+    const uint64_t low_mask = (UINT64_C(1) << 29) - 1;
+    uint32_t max_magnitude = 0, min_magnitude = UINT32_MAX;
+    for (int i = 0; i < count; i++) {
+        uint64_t sum = BIT_CAST(double, uint64_t, load_float(base, i, BF16) - (0.0 - differences[i]));
+        float odd = (float)BIT_CAST(uint64_t, double, (sum | ((sum & low_mask) + low_mask)) & ~low_mask);
+        uint32_t bits = BIT_CAST(float, uint32_t, odd), magnitude = bits << 1;
+        max_magnitude = magnitude > max_magnitude ? magnitude : max_magnitude;
+        /* Subtracting 1 leaves the zeros out. */
+        min_magnitude = magnitude - 1 < min_magnitude ? magnitude - 1 : min_magnitude;
+        ((Uint16 *)output)[i] = (uint16_t)((bits + 0x7FFF + (bits >> 16 & 1)) >> 16);
+    }
+    return min_magnitude >= BIT_CAST(float, uint32_t, FLT_MIN) << 1 &&
+           max_magnitude <= BIT_CAST(float, uint32_t, 0x1.FEp127f) << 1;
+}
+
 INLINE void add_to_base(
     uint8_t *restrict output, const uint8_t *base, const double *differences, int count, ElementType type
 ) {
     prefetch_ahead(base, count * get_width(type));
+    if (type == BF16 && add_to_bfloat16(output, base, differences, count)) return;
     for (int i = 0; i < count; i++) {
         /* Unlike an addition, subtracting +0.0 keeps the sign of a zero. The base is finite and within the limit. */
         double sum = load_float(base, i, type) - (0.0 - differences[i]);
