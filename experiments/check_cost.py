@@ -16,15 +16,14 @@ from pathlib import Path
 from typing import Any
 
 from swarmledger.merge import native
-from swarmledger.round import blocks, gather, merge
+from swarmledger.round import blocks, gather
 from swarmledger.round.checks import self_test, stage
 from swarmledger.round.secure import reduce, update
 from swarmledger.transfer import chunks
 
 TIMED_FUNCTIONS = [
     (stage, "_run_computation", ""),
-    (merge, "verify_memory", "input digests"),
-    (chunks, "verify_memory", "input digests"),
+    (chunks.LoadedChunks, "verify_buffers", "input digests"),
     (blocks, "_compute_checksum", "block checksums"),
     (gather, "measure_distances", "distance"),
     (self_test, "run_self_test", "self-test"),
@@ -47,7 +46,8 @@ def _add_timer(function: Any, label: str, directory: Path) -> Any:
         seconds, name = time.thread_time() - started_at, label or "NumPy sample"
         if not label and native.is_enabled():
             # A peer without the checks would make one of the two runs.
-            seconds, name = seconds / 2, "second merge" if "batch" in arguments[0].__name__ else "second encoding"
+            is_merge = "batch" in getattr(arguments[0], "func", arguments[0]).__name__
+            seconds, name = seconds / 2, "second merge" if is_merge else "second encoding"
         with _lock:
             if not label and not _start_seconds:
                 _start_seconds.append(time.process_time())

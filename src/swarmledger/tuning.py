@@ -216,6 +216,8 @@ assert RETRY_SECONDS_RANGE[0] < RETRY_SECONDS_RANGE[1] < MIN_FAILURE_TIMEOUT_SEC
 
 # For this site's encoded update, and again for an owner's inputs. The rest goes to temporary files.
 SCRATCH_MEMORY_BYTES = 128 * MIB
+# Above this size most chunks go to the file anyway, so a quarter of that memory suffices, and the batches get the rest.
+LARGE_MODEL_BYTES = 1024 * MIB
 # A successor may decide an earlier plan of the round, so a peer keeps the sums of this many, and releases older ones.
 KEPT_PLAN_COUNT = 4
 # The bytes that a worker thread takes at once: a few milliseconds, so that the stages overlap.
@@ -228,11 +230,11 @@ MAX_BATCH_BYTES = 16 * MIB
 INLINE_WORK_BYTES = 1 * MIB
 # Three compute threads fill a link of 1 Gbit/s, and with a small model further ones only compete for the GIL. A large
 # model gets one per this many bytes, up to the count that keeps up with its SHA-256. See journal/large-models.md.
-COMPUTE_THREAD_COUNT_RANGE = 3, 8
+COMPUTE_THREAD_COUNT_RANGE = 3, 6
 MODEL_BYTES_PER_THREAD = 64 * MIB
 # A site announces its update's distance after this many bytes, so that the merge can overlap the rest.
 EARLY_DISTANCE_BYTES = 16 * MIB
-# Enough that a vote's fsync does not queue behind a model's, or behind the five jobs of a large merge.
+# Enough that a vote's fsync does not queue behind a model's, or behind the four jobs of a large merge.
 BLOCKING_THREAD_COUNT = 10
 # For how many rounds a trainer can ask what became of its update.
 REMEMBERED_ROUND_COUNT = 1024

@@ -12,7 +12,7 @@ import pytest
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.models import CorruptModelError
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, load_chunk_sets
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, LoadedChunks
 
 CHUNK_BYTES = 4096
 THREAD_COUNT = 4
@@ -73,9 +73,43 @@ def test_only_the_chunk_that_changed_in_the_file_leaves_its_set(scratch):
     stored = chunk_sets[2].refer_to_chunks([1])[0].data
     stored.file.write(stored.offset + 7, b"\xff")
     with pytest.raises(CorruptModelError, match="chunk 1 changed"):
-        load_chunk_sets(chunk_sets, range(4))
+        LoadedChunks(chunk_sets, range(4)).verify_buffers()
     assert [list(chunks.find_missing(range(4))) for chunks in chunk_sets] == [[], [], [1]]
     assert [chunks.has_lost_chunks for chunks in chunk_sets] == [False, False, True]
+
+
+def test_copy_that_changed_after_its_read_is_reported_and_replaced(scratch):
+    chunks = create_chunks(scratch, range(6))
+    loaded = LoadedChunks([chunks], [4, 5])
+    loaded.buffers[1][7] ^= 1
+    assert loaded.verify_buffers() == 1
+    assert [set(data) for data in loaded.buffers] == [{4}, {5}]
+    assert loaded.verify_buffers() == 0
+    assert not chunks.has_lost_chunks
+
+
+def test_next_round_gets_a_new_file_unless_a_chunk_of_the_old_one_is_in_use(scratch):
+    def store_in_next_round():
+        nonlocal scratch
+        scratch = scratch.reuse_buffers()
+        scratch.prepare_space(8 * CHUNK_BYTES)
+        return create_chunks(scratch, range(6)).refer_to_chunks([5])[0].data
+
+    stored = store_in_next_round()
+    file = stored.file
+    assert store_in_next_round().file is file
+    del stored
+    assert store_in_next_round().file is not file
+
+
+def test_chunks_that_share_an_extent_keep_it_until_the_last_is_freed(tmp_path):
+    for is_rarely_read in (False, True):
+        chunks = ChunkSet(Scratch(LocalDisk(tmp_path / "data"), 256 * CHUNK_BYTES))
+        for value in (1, 2):
+            stored = {4 * value + index: EncodedChunk(bytes([value]) * CHUNK_BYTES, b"") for index in range(4)}
+            chunks.store_chunks(stored, is_rarely_read=is_rarely_read)
+            assert all(set(chunks.take_chunk(4 * value + index).data) == {value} for index in range(3))
+        assert [set(chunk.data) for chunk in chunks.load_chunks([7, 11])] == [{1}, {2}]
 
 
 def test_threads_never_see_other_bytes_while_sets_are_released_and_rounds_end(scratch, frequent_thread_switches):

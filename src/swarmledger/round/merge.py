@@ -24,7 +24,7 @@ from swarmledger.runtime.tasks import run_until_first
 from swarmledger.runtime.threads import count_merge_jobs
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.storage.ranges import get_max_batch_bytes
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, load_chunk_sets, verify_memory
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, LoadedChunks
 from swarmledger.transfer.scheduler import Priority
 
 # On a busy machine each job waits for a core and for the event loop.
@@ -192,21 +192,22 @@ class Merge:
             # The distances are read last, because a worker thread may store further chunks.
             return ready if ready and all(chunks.matrix_distance < self._max_distance for chunks in inputs) else []
 
-        def compute_batch(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[Buffer]]:
-            """Each run reads the inputs that are in a file into a buffer of its own.
-
-            The digest of a merged chunk is that of its decoded bytes, so the runs also compare the encoded ones.
-            """
-            rows = zip(bases, *load_chunk_sets(inputs, [*bases]), strict=True)
-            results = compute({index: [chunk.data for chunk in chunks] for index, *chunks in rows}, bases)
+        def compute_batch(
+            batch: list[int], loaded: LoadedChunks, bases: Mapping[int, Buffer]
+        ) -> dict[int, ComputedChunk[Buffer]]:
+            """The digest of a merged chunk is that of its decoded bytes, so the runs also compare the encoded ones."""
+            rows = {index: loaded.buffers[row :: len(batch)] for row, index in enumerate(batch) if index in bases}
+            results = compute(rows, bases)
             return {
                 index: ComputedChunk(chunk, bytes(chunk.data) if chunk.encoding else b"")
                 for index, chunk in results.items()
             }
 
         def compute_and_store(batch: list[int]) -> None:
-            verify_inputs = functools.partial(verify_memory, inputs, batch)
-            results = check.compute_chunks(base, batch, compute_batch, max(indices[-1:], default=0), verify_inputs)
+            loaded = LoadedChunks(inputs, batch)
+            compute_loaded = functools.partial(compute_batch, batch, loaded)
+            last_index = max(indices[-1:], default=0)
+            results = check.compute_chunks(base, batch, compute_loaded, last_index, loaded.verify_buffers)
             output.store_chunks({index: result.chunk for index, result in results.items()})
 
         def compute_batches(job_indices: list[int], batch_count: int) -> None:

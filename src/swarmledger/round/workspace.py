@@ -11,7 +11,7 @@ from swarmledger.archive.writeback import is_page_cache_crowded
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.disk import Disk, File
 from swarmledger.storage.ranges import load_page_cache
-from swarmledger.storage.scratch import Scratch
+from swarmledger.storage.scratch import Scratch, get_max_memory_bytes
 
 
 class BufferSizes(NamedTuple):
@@ -33,6 +33,7 @@ class Workspace:
         self._store = store
         self._runtime = runtime
         self._data_size = store.files.layout.data_size
+        self._max_memory_bytes = get_max_memory_bytes(store.files.layout)
         self.input_scratch = self._create_input_scratch()
         self._update_scratch: Scratch | None = None
         self._mask_scratch: Scratch | None = None
@@ -41,7 +42,7 @@ class Workspace:
 
     def take_update_scratch(self) -> Scratch:
         scratch, self._update_scratch = self._update_scratch, None
-        return scratch or Scratch(self._disk, min(2 * self._data_size, tuning.SCRATCH_MEMORY_BYTES))
+        return scratch or Scratch(self._disk, min(2 * self._data_size, self._max_memory_bytes))
 
     def return_update_scratch(self, scratch: Scratch) -> None:
         self._update_scratch = scratch.reuse_buffers()
@@ -60,7 +61,7 @@ class Workspace:
         """Return the open round's. It outlives the round, for the peers that fetch the merged difference later."""
         if self._difference_scratch is None:
             is_full = len(self._difference_scratches) == tuning.KEPT_DIFFERENCE_COUNT
-            memory_bytes = min(self._data_size, tuning.SCRATCH_MEMORY_BYTES) // 8
+            memory_bytes = min(self._data_size, self._max_memory_bytes) // 8
             scratch = (
                 self._difference_scratches.popleft().reuse_buffers() if is_full else Scratch(self._disk, memory_bytes)
             )
@@ -119,4 +120,4 @@ class Workspace:
 
     def _create_input_scratch(self) -> Scratch:
         """An owner holds at most four equal shares of each update, and partial sums."""
-        return Scratch(self._disk, min(5 * self._data_size, tuning.SCRATCH_MEMORY_BYTES))
+        return Scratch(self._disk, min(5 * self._data_size, self._max_memory_bytes))

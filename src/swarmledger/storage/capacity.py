@@ -10,6 +10,7 @@ from swarmledger.merge.codecs import estimate_update_size
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.storage.differences import compute_difference_capacity
 from swarmledger.storage.reserve import RESERVE_BYTES
+from swarmledger.storage.scratch import get_max_memory_bytes
 
 # About a week at the default interval. A limit in rounds keeps a short trial with fast rounds free of warnings.
 _HORIZON_ROUND_COUNT = 1000
@@ -34,7 +35,7 @@ def estimate_peak_bytes(layout: ModelLayout, settings: StudySettings, member_cou
     keeps_all_chunks = settings.merged_encoding != "lossless" and not difference_bytes
     merged_bytes = estimate_update_size(layout, settings.merged_encoding) if keeps_all_chunks else owned_bytes
     # The size and the memory budget of each scratch in `round/workspace.py`. The excess goes to a temporary file.
-    memory_bytes = tuning.SCRATCH_MEMORY_BYTES
+    memory_bytes = get_max_memory_bytes(layout)
     scratches = [(update_bytes, memory_bytes), (update_bytes - owned_bytes, memory_bytes)]
     scratches += tuning.KEPT_DIFFERENCE_COUNT * [(merged_bytes, min(layout.data_size, memory_bytes) // 8)]
     sum_bytes = 0

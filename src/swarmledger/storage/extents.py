@@ -20,6 +20,11 @@ class ExtentAllocator:
         self._unowned = collections.deque[tuple[int, int]]()
         """The extents whose owners were destroyed. That happens in any thread, also while the caller holds its lock."""
 
+    @property
+    def is_empty(self) -> bool:
+        self._free_unowned_extents()
+        return not self.end_offset
+
     def allocate_extent(self, byte_count: int) -> int | None:
         """Return the offset of `byte_count` unused bytes, or None if the capacity has no such range."""
         self._free_unowned_extents()

@@ -19,13 +19,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmledger import tuning
 from swarmledger.errors import TransientError
-from swarmledger.merge.manifest import hash_chunks
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import Disk, File
 from swarmledger.storage.extents import ExtentAllocator
 from swarmledger.storage.ranges import copy_ranges, load_page_cache, read_ranges, write_ranges
-from swarmledger.tuning import WORK_BATCH_BYTES
 
 _ALIGNMENT_BYTES = 8
 # Chunks that are stored together share an extent of up to this part of the memory, because allocating one takes longer
@@ -87,6 +87,14 @@ class _Space:
             self._disk.remove_file(name)
         return self._file
 
+    def discard_unused_file(self) -> None:
+        """Call in a worker thread without the lock, because closing the file frees its pages and blocks."""
+        with self.lock:
+            file = self._file
+            if self.file_extents.is_empty:
+                self._file = None
+        del file
+
     def allocate_memory(self, byte_count: int) -> memoryview | None:
         if (offset := self.memory_extents.allocate_extent(byte_count)) is None:
             return None
@@ -108,7 +116,7 @@ class _Space:
         offset = max(self._touched_offset, self.memory_extents.peak_offset)
         if offset >= end_offset:
             return False
-        self._touched_offset = min(offset + WORK_BATCH_BYTES, end_offset)
+        self._touched_offset = min(offset + tuning.WORK_BATCH_BYTES, end_offset)
         # NumPy releases the GIL while the pages fault.
         self._view_memory(offset, self._touched_offset - offset)[:: mmap.PAGESIZE] = 0
         return True
@@ -143,10 +151,15 @@ class Scratch:
         self._is_used = False
 
     def prepare_space(self, byte_count: int) -> None:
-        """Fault in the memory and the page cache for `byte_count` bytes. This stops when the first chunk is stored."""
+        """Fault in the memory and the page cache for `byte_count` bytes. This stops when the first chunk is stored.
+
+        The kernel writes a file to the disk about 30 s after its first change, and a vote's fsync would queue behind
+        that. So each round gets a new file, and the last round's is discarded unwritten.
+        """
         space = self._space
         memory_byte_count = min(byte_count, space.memory_budget_bytes)
         file_byte_count = byte_count - memory_byte_count
+        space.discard_unused_file()
         while True:
             with space.lock:
                 if self.is_released or self._is_used:
@@ -163,7 +176,7 @@ class Scratch:
         return self._space.memory_extents.end_offset + byte_count <= self._space.memory_budget_bytes
 
     def store_chunks(self, chunks: Sequence[tuple[Buffer, bytes]], is_rarely_read: bool = False) -> list[ChunkHandle]:
-        """Copy each (data, digest of the data or b""). Rarely read chunks leave the memory to the others."""
+        """Copy each (data, digest of the data). Rarely read chunks leave the memory to the others."""
         space = self._space
         stored: list[StoredChunk] = []
         spilled: list[tuple[FileChunk, Buffer]] = []
@@ -186,17 +199,9 @@ class Scratch:
             copy_ranges(memory, ranges)
             view = memory.toreadonly()
             stored += [view[offset : offset + len(data)] for offset, data in ranges]
-        unhashed = [(chunk, data) for chunk, data in spilled if not chunk.digest]
-        for (chunk, _), digest in zip(unhashed, hash_chunks([data for _, data in unhashed]), strict=True):
-            chunk.digest = digest
         if spilled:
             write_ranges(spilled[0][0].file, [(chunk.offset, data) for chunk, data in spilled])
-        return self._add_chunks(stored)
-
-    def share_chunks(self, file: File, ranges: Sequence[tuple[int, Buffer]]) -> list[ChunkHandle]:
-        """Return a handle for each (offset, data) that the caller has written to `file`, which they keep open."""
-        pairs = zip(ranges, hash_chunks([data for _, data in ranges]), strict=True)
-        return self._add_chunks([FileChunk(file, offset, len(data), digest) for (offset, data), digest in pairs])
+        return self.add_chunks(stored)
 
     def get_chunk(self, handle: ChunkHandle) -> StoredChunk:
         """The result keeps its bytes for as long as the caller refers to it."""
@@ -220,7 +225,8 @@ class Scratch:
         successor._space, self._space = self._space, successor._space
         return successor
 
-    def _add_chunks(self, chunks: Sequence[StoredChunk]) -> list[ChunkHandle]:
+    def add_chunks(self, chunks: Sequence[StoredChunk]) -> list[ChunkHandle]:
+        """Return a handle for each chunk, without a copy. A handle keeps its chunk's file open."""
         handles = []
         with self._space.lock:
             self._check_usable()
@@ -235,8 +241,13 @@ class Scratch:
             raise ScratchReleasedError("the round's temporary chunks were discarded")
 
 
-def read_stored_chunks(chunks: Sequence[StoredChunk]) -> list[Buffer | None]:
-    """Return the bytes of each chunk, or None for one that changed in its file."""
+def get_max_memory_bytes(layout: ModelLayout) -> int:
+    """Return the largest memory budget of the scratch for an update, and of that for an owner's inputs."""
+    return max(1, tuning.SCRATCH_MEMORY_BYTES // (4 if layout.data_size > tuning.LARGE_MODEL_BYTES else 1))
+
+
+def read_stored_chunks(chunks: Sequence[StoredChunk], *, is_verified: bool = True) -> list[Buffer | None]:
+    """Return the bytes of each chunk, or None for one that is truncated in its file or, if `is_verified`, changed."""
     by_file: dict[File, list[FileChunk]] = {}
     for chunk in chunks:
         if isinstance(chunk, FileChunk):
@@ -244,9 +255,9 @@ def read_stored_chunks(chunks: Sequence[StoredChunk]) -> list[Buffer | None]:
     intact: dict[FileChunk, Buffer] = {}
     for file, file_chunks in by_file.items():
         ranges = [(chunk.offset, chunk.byte_count) for chunk in file_chunks]
-        buffers, digests, _ = read_ranges(file, ranges, with_digests=True)
-        for chunk, data, digest in zip(file_chunks, buffers, digests, strict=True):
-            if digest == chunk.digest:
+        buffers, digests, _ = read_ranges(file, ranges, with_digests=is_verified)
+        for index, (chunk, data) in enumerate(zip(file_chunks, buffers, strict=True)):
+            if len(data) == chunk.byte_count and (not is_verified or digests[index] == chunk.digest):
                 intact[chunk] = data
     return [intact.get(chunk) if isinstance(chunk, FileChunk) else chunk for chunk in chunks]
 

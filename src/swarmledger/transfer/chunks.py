@@ -53,7 +53,7 @@ def unpack_chunks(header: ChunkReply, payload: Buffer) -> list[EncodedChunk]:
 
 
 class ChunkReference(NamedTuple):
-    """An `EncodedChunk` whose data may still be in a file. `data_digest` is that of `data`, if it is in memory."""
+    """An `EncodedChunk` whose data may still be in a file. `data_digest` is that of `data`."""
 
     data: StoredChunk
     digest: bytes
@@ -123,7 +123,11 @@ class ChunkSet:
         """Add `chunks` without a copy, because the caller has written them to `file` at `offsets`."""
         chunks = {index: chunks[index] for index in self.find_missing(chunks)}
         ranges = [(offsets[index], chunk.data) for index, chunk in chunks.items()]
-        self._add_entries(chunks, self._scratch.share_chunks(file, ranges), {})
+        digests = hash_chunks([data for _, data in ranges])
+        stored = [
+            FileChunk(file, offset, len(data), digest) for (offset, data), digest in zip(ranges, digests, strict=True)
+        ]
+        self._add_entries(chunks, self._scratch.add_chunks(stored), dict(zip(chunks, digests, strict=True)))
 
     def refer_to_chunks(self, indices: Sequence[int]) -> list[ChunkReference]:
         references = []
@@ -135,9 +139,9 @@ class ChunkSet:
         return references
 
     def load_chunks(self, indices: Sequence[int]) -> list[EncodedChunk]:
-        chunks = load_chunk_sets([self], indices)[0]
-        verify_memory([self], indices)
-        return chunks
+        loaded = LoadedChunks([self], indices)
+        loaded.verify_buffers()
+        return loaded.list_chunks()
 
     def take_chunk(self, index: int) -> EncodedChunk | None:
         """Remove a chunk and return it, or return None if the set lacks it or it is corrupt."""
@@ -185,7 +189,7 @@ class ChunkSet:
                 if self._is_released or index in self._entries:
                     self._scratch.free_chunks([handle])
                 else:
-                    self._entries[index] = handle, chunk.digest, chunk.encoding, data_digests.get(index, b"")
+                    self._entries[index] = handle, chunk.digest, chunk.encoding, data_digests[index]
         self._check_usable()
 
     def _check_usable(self) -> None:
@@ -193,34 +197,41 @@ class ChunkSet:
             raise ScratchReleasedError("the chunks of an abandoned update or merge were discarded")
 
 
-def load_chunk_sets(chunk_sets: Sequence[ChunkSet], indices: Sequence[int]) -> list[list[EncodedChunk]]:
-    """Return each set's chunks at `indices`. Those in a file are verified, and `verify_memory` verifies the others."""
-    references = [chunks.refer_to_chunks(indices) for chunks in chunk_sets]
-    buffers = iter(read_stored_chunks([reference.data for row in references for reference in row]))
-    rows = []
-    for chunks, row in zip(chunk_sets, references, strict=True):
-        loaded = []
-        for index, reference in zip(indices, row, strict=True):
-            if (data := next(buffers)) is None:
+class LoadedChunks:
+    """The chunks of several sets at the same indices. They are verified after their use, which covers the use too."""
+
+    def __init__(self, chunk_sets: Sequence[ChunkSet], indices: Sequence[int]) -> None:
+        self._sources = [
+            (chunks, index, reference)
+            for chunks in chunk_sets
+            for index, reference in zip(indices, chunks.refer_to_chunks(indices), strict=True)
+        ]
+        self.buffers: list[Buffer] = []
+        """The first set's chunks, then the second's, and so on."""
+        stored = read_stored_chunks([reference.data for *_, reference in self._sources], is_verified=False)
+        for (chunks, index, _), data in zip(self._sources, stored, strict=True):
+            if data is None:
                 raise chunks.discard_chunk(index)
-            loaded.append(EncodedChunk(data, reference.digest, reference.encoding))
-        rows.append(loaded)
-    return rows
+            self.buffers.append(data)
 
+    def list_chunks(self) -> list[EncodedChunk]:
+        pairs = zip(self.buffers, self._sources, strict=True)
+        return [EncodedChunk(data, reference.digest, reference.encoding) for data, (*_, reference) in pairs]
 
-def verify_memory(chunk_sets: Sequence[ChunkSet], indices: Sequence[int]) -> None:
-    """Raise CorruptModelError if a chunk at `indices` has changed in memory, which its loaded data shares."""
-    stored = [
-        (chunks, index, reference.data, reference.data_digest)
-        for chunks in chunk_sets
-        for index, reference in zip(indices, chunks.refer_to_chunks(indices), strict=True)
-        if not isinstance(reference.data, FileChunk)
-    ]
-    digests = hash_chunks([data for _, _, data, _ in stored])
-    for (chunks, index, _, expected_digest), digest in zip(stored, digests, strict=True):
-        if digest != expected_digest:
-            chunks.has_corrupt_memory = True
-            raise chunks.discard_chunk(index)
+    def verify_buffers(self) -> int:
+        """Raise CorruptModelError if a stored chunk has changed. Replace changed copies, and return their number."""
+        replaced_count = 0
+        for position, digest in enumerate(hash_chunks(self.buffers)):
+            chunks, index, reference = self._sources[position]
+            if digest != reference.data_digest:
+                if not isinstance(reference.data, FileChunk):
+                    chunks.has_corrupt_memory = True
+                elif (data := read_stored_chunks([reference.data])[0]) is not None:
+                    self.buffers[position] = data
+                    replaced_count += 1
+                    continue
+                raise chunks.discard_chunk(index)
+        return replaced_count
 
 
 def create_reply(chunks: ChunkSet, indices: list[int], run_compute: RunCompute) -> BulkReply:

@@ -12,6 +12,7 @@ No result leaves a stage unless all of this holds:
 A run computes its own digest, so the receiver detects any later change of the result.
 """
 
+import functools
 import itertools
 from collections.abc import Callable, Collection, Mapping
 from typing import Any, Generic, NamedTuple, TypeAlias, TypeVar
@@ -19,6 +20,7 @@ from typing import Any, Generic, NamedTuple, TypeAlias, TypeVar
 from swarmledger.errors import SwarmLedgerError, TransientError
 from swarmledger.merge import native
 from swarmledger.merge.codecs.quantized import get_exact_layout
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import get_digest, hash_chunks
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.checks.health import KernelHealth
@@ -65,31 +67,24 @@ class StageCheck:
         indices: Collection[int],
         compute: ComputeChunks[DetailsT],
         last_index: int,
-        verify_inputs: Callable[[], object] = lambda: None,
+        verify_inputs: Callable[[], int | None] = lambda: None,
     ) -> dict[int, ComputedChunk[DetailsT]]:
         """Return the checked results, raise the error on which the runs agree, or raise MismatchError.
 
         The stage's `last_index` is sampled too, which detects a fault that began after its first chunk.
+        `verify_inputs` raises an error for changed buffers, or replaces them and returns their number.
         """
-        layout = base.content.layout
-        parts = get_exact_layout(layout).parts
-        kinds = {
-            index: (
-                bool(parts[index].runs),
-                bool(parts[index].exact_slices),
-                *(s.dtype for s in layout.get_segments(index)),
-            )
-            for index in indices
-        }
-        sample = self._select_sample(kinds, base, last_index)
+        kinds = _list_chunk_kinds(base.content.layout)
+        sample = self._select_sample({index: kinds[index] for index in indices}, base, last_index)
         for _ in range(_MAX_ATTEMPT_COUNT):
             bases = dict(zip(sorted(indices), base.read_unverified_chunks(sorted(indices)), strict=True))
             first, second = _run_computation(compute, bases), _run_computation(compute, bases)
             sampled_bases = bases if isinstance(first, Exception) else {index: bases[index] for index in sample}
             with native.use_numpy_kernels():
                 reference = _run_computation(compute, sampled_bases) if sampled_bases else {}
-            verify_inputs()
-            if hash_chunks([*bases.values()]) != [get_digest(base.manifest, index) for index in bases]:
+            if verify_inputs():
+                cause = f"a buffer of the inputs of the chunks {sorted(indices)} changed"
+            elif hash_chunks([*bases.values()]) != [get_digest(base.manifest, index) for index in bases]:
                 # This raises if the file is corrupt, and not only the buffer.
                 base.read_chunk_set(indices)
                 cause = f"a buffer of the base model's chunks {sorted(indices)} changed"
@@ -118,6 +113,17 @@ class StageCheck:
 
 
 _Outcome: TypeAlias = dict[int, ComputedChunk[DetailsT]] | SwarmLedgerError
+
+
+@functools.lru_cache(maxsize=4)
+def _list_chunk_kinds(layout: ModelLayout) -> list[int]:
+    """Return a number for each chunk. Those with the same number pass through the same kernels."""
+    numbers: dict[object, int] = {}
+    kinds = (
+        (bool(parts.runs), bool(parts.exact_slices), *(segment.dtype for segment in layout.get_segments(index)))
+        for index, parts in enumerate(get_exact_layout(layout).parts)
+    )
+    return [numbers.setdefault(kind, len(numbers)) for kind in kinds]
 
 
 def _run_computation(compute: ComputeChunks[DetailsT], bases: Mapping[int, Buffer]) -> _Outcome[DetailsT]:
