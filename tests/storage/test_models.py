@@ -10,6 +10,7 @@ from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.models import ChunkFile, CorruptModelError, ModelFiles, get_model_name
 
 LAYOUT = ModelLayout([TensorSpec("weight", "U8", (5000,))])
+ALL_CHUNKS = range(LAYOUT.chunk_count)
 DATA = random.Random(0).randbytes(LAYOUT.data_size)
 MODEL_HASH = hashlib.sha256(LAYOUT.header + DATA).digest()
 
@@ -61,7 +62,7 @@ def test_later_corruption_is_detected_and_a_repair_keeps_the_other_chunks(files,
         model.read_chunks(2)
     files.demote_model(MODEL_HASH)
     assert files.list_models() == []
-    assert list(files.open_partial(MODEL_HASH.hex()).rewrite_valid_chunks(model.manifest)) == [0, 1, 3, 4]
+    assert list(files.open_partial(MODEL_HASH.hex()).rewrite_valid_chunks(model.manifest, ALL_CHUNKS)) == [0, 1, 3, 4]
 
 
 def test_chunks_that_are_kept_after_a_failed_fsync_become_durable(files):
@@ -69,7 +70,7 @@ def test_chunks_that_are_kept_after_a_failed_fsync_become_durable(files):
     content.write_chunk(0, DATA)
     with pytest.raises(OSError, match="writeback failed"):
         content.file.sync()
-    assert len(content.rewrite_valid_chunks(files.open_model(MODEL_HASH).manifest)) == LAYOUT.chunk_count
+    assert len(content.rewrite_valid_chunks(files.open_model(MODEL_HASH).manifest, ALL_CHUNKS)) == LAYOUT.chunk_count
     content.file.sync()
     assert content.file.durable[len(LAYOUT.header) :] == DATA
 

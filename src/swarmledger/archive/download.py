@@ -5,10 +5,11 @@ steps and gets the chunks. A commit that overtakes a gather passes its download 
 """
 
 import asyncio
+import contextlib
 import enum
 import functools
-from collections.abc import Callable, Mapping, Sequence
-from typing import NamedTuple, Protocol
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
+from typing import Any, NamedTuple, Protocol
 
 from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
@@ -17,6 +18,7 @@ from swarmledger.merge.manifest import hash_manifest
 from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
 from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.storage.differences import DifferenceWriter
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
 from swarmledger.transfer.assembly import ModelAssembly
@@ -204,7 +206,7 @@ class Download:
         self._manifest = manifest
         content, did_exist = await services.store.open_partial(self.file_name)
         if did_exist and manifest:
-            self.digests = await services.context.runtime.run_blocking(lambda: content.rewrite_valid_chunks(manifest))
+            self.digests = await self._find_valid_chunks(content)
         self._assembly = assembly = ModelAssembly(view or content, self.digests, services.context, defers_writeback)
         self.state = DownloadState.FETCHING_CHUNKS
         try:
@@ -250,6 +252,22 @@ class Download:
         store = self._services.store
         await store.install_model(self.file_name, model, difference, self.round_number, lambda: self.is_committed)
         log_phase(self.round_number, "stored")
+
+    async def _find_valid_chunks(self, content: ChunkFile) -> dict[int, bytes]:
+        """Use all compute threads, because the link is idle meanwhile."""
+
+        async def iterate_jobs() -> AsyncIterator[Coroutine[Any, Any, dict[int, bytes]]]:
+            for indices in content.list_batches():
+                rewrite_chunks = functools.partial(content.rewrite_valid_chunks, self._manifest, indices)
+                yield self._services.context.runtime.run_compute(
+                    len(indices) * content.layout.chunk_size, rewrite_chunks
+                )
+
+        digests: dict[int, bytes] = {}
+        async with contextlib.aclosing(run_pipeline(iterate_jobs())) as results:
+            async for result in results:
+                digests |= result
+        return digests
 
     async def _run_plan(self, plan: DownloadPlan, file_lock: asyncio.Lock) -> None:
         async with file_lock:

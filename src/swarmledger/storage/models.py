@@ -14,11 +14,11 @@ from typing import NamedTuple
 from swarmledger.errors import TransientError
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import get_digest, hash_chunk, hash_chunks
+from swarmledger.merge.manifest import get_digest, hash_chunks
 from swarmledger.merge.schema import Buffer, TensorSpec
 from swarmledger.storage.differences import DifferenceView, DifferenceWriter, read_base_hash
 from swarmledger.storage.disk import DirtyPages, Disk, File
-from swarmledger.storage.ranges import ReadRanges, read_ranges, write_ranges
+from swarmledger.storage.ranges import ReadRanges, choose_batch_bytes, read_ranges, write_ranges
 
 LOST_MODELS_NAME = "lost_models"
 """The database value that lists the retained models that no member holds."""
@@ -94,21 +94,30 @@ class ChunkFile:
         for index in range(first_index, end_index, step):
             yield self.read_chunks(index, min(step, end_index - index))
 
-    def rewrite_valid_chunks(self, manifest: bytes) -> dict[int, bytes]:
-        """Return the digests of the chunks that match `manifest`, and make the next fsync cover those chunks.
+    def list_batches(self) -> list[range]:
+        """Divide the chunk indices among jobs."""
+        indices, length = range(self.layout.chunk_count), choose_batch_bytes(self.layout) // self.layout.chunk_size
+        return [indices[start : start + length] for start in indices[::length]]
+
+    def rewrite_valid_chunks(self, manifest: bytes, indices: range) -> dict[int, bytes]:
+        """Return the digests of those chunks that match `manifest`, and make the next fsync cover those chunks.
 
         After a failed fsync, Linux serves the lost pages from its cache but considers them clean.
         """
-        digests = {}
-        for index in range(self.layout.chunk_count):
-            try:
-                chunk = self.read_chunks(index)
-            except OSError:
-                continue
-            if (digest := hash_chunk(chunk)) == get_digest(manifest, index):
-                self.write_chunk(index, chunk)
-                digests[index] = digest
-        return digests
+        try:
+            chunks, digests, _ = self.read_chunk_list(indices, with_digests=True)
+        except OSError:
+            parts = [range(index, index + 1) for index in indices] if len(indices) > 1 else []
+            return {
+                index: digest for part in parts for index, digest in self.rewrite_valid_chunks(manifest, part).items()
+            }
+        valid = {
+            index: digest
+            for index, digest in zip(indices, digests, strict=True)
+            if digest == get_digest(manifest, index)
+        }
+        self.write_chunks({index: chunks[index - indices.start] for index in valid})
+        return valid
 
     def hash_chunks(self, block: bytes) -> list[bytes]:
         view, size = memoryview(block), self.layout.chunk_size
@@ -202,7 +211,8 @@ class ModelFiles:
         manifest = self._verify_file(file, model_hash, len).manifest
         content = ChunkFile(self._disk.open_file(f"partial/{name}", create=True), self.layout)
         content.file.write(0, self.layout.header)
-        content.rewrite_valid_chunks(manifest)
+        for indices in content.list_batches():
+            content.rewrite_valid_chunks(manifest, indices)
         self.install_partial(name, content, model_hash)
 
     def open_partial(self, name: str) -> ChunkFile:
