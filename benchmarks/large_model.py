@@ -13,9 +13,11 @@ import os
 import statistics
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
+from typing import IO
 
 import numpy as np
 import psutil
@@ -33,6 +35,7 @@ from harness.site import Site
 from swarmledger.torch import save_model
 
 _SAMPLING_INTERVAL_SECONDS = 0.025
+_DISK_BLOCK_BYTES = 4 * 1024 * 1024
 # The root mean square of the error, relative to that of the merged step. A model that has not moved has 1.
 _MAX_STEP_ERRORS = {"lossless": 0.001, "int8": 0.05, "int4": 0.3, "int2": 0.7, "secure": 0.2}
 
@@ -108,14 +111,35 @@ def check_models(records: list[SiteRecord], entries: list[dict], options: argpar
     return max(errors)
 
 
+def start_peer(site: Site) -> None:
+    site.start(wait=False, env=os.environ | {"SWARMLEDGER_LOG_LEVEL": "DEBUG"})
+
+
+def measure_disk_seconds(directory: Path, file_count: int, file_bytes: int) -> float:
+    """Return the time to write and sync that many files at once."""
+    block = np.random.default_rng(0).bytes(min(file_bytes, _DISK_BLOCK_BYTES))
+
+    def write_file(file: IO[bytes]) -> None:
+        for _ in range(round(file_bytes / len(block))):
+            file.write(block)
+        os.fsync(file.fileno())
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(file_count) as pool:
+        files = [stack.enter_context(tempfile.TemporaryFile(dir=directory, buffering=0)) for _ in range(file_count)]
+        start_time = time.monotonic()
+        list(pool.map(write_file, files))
+        return time.monotonic() - start_time
+
+
 def measure_interface(
     interface: str, options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack
 ) -> dict:
     sites, model_bytes = create_sites(directory, options)
+    disk_seconds = measure_disk_seconds(directory, len(sites), model_bytes) if options.measure_disk else None
     context = multiprocessing.get_context("spawn")
     barrier, trainers, pipes = context.Barrier(len(sites) * options.ranks), [], []
     for site in sites:
-        site.start(wait=False, env=os.environ | {"SWARMLEDGER_LOG_LEVEL": "DEBUG"})
+        start_peer(site)
         stack.callback(site.kill)
     for site in sites:
         site.wait_for_api()
@@ -130,7 +154,12 @@ def measure_interface(
         pipes.append(pipe)
     peer, cpu_samples = psutil.Process(sites[0].process.pid), []
     peaks, deadline = np.zeros(3), time.monotonic() + options.timeout_seconds
+    wipe_round = options.wipe_round
     while not all(pipe.poll() for pipe in pipes):
+        if wipe_round and "submitted" in read_phase_times([sites[-1].log_path])[wipe_round]:
+            wipe_round = None
+            sites[-1].wipe()
+            start_peer(sites[-1])
         for site in sites:
             site.check_process()
         if any(trainer.exitcode for trainer in trainers) or time.monotonic() > deadline:
@@ -152,6 +181,7 @@ def measure_interface(
         "model_bytes": model_bytes,
         "step_error": float(check_models(records, entries, options)),
         "disk_models": float(peaks[2] / model_bytes),
+        "disk_seconds": disk_seconds,
         "blocked_seconds": blocked_seconds,
         "median_blocked_seconds": statistics.median(blocked_seconds[1:] or blocked_seconds),
         "phase_seconds": {phase: max(times) - start_time for phase, times in phase_times.items()},
@@ -188,6 +218,8 @@ def parse_options() -> argparse.Namespace:
     add("--threads", type=parse_positive_integer, default=4, help="PyTorch's threads in each trainer")
     add("--step-scale", type=parse_positive_float, default=0.03, help="a step's size relative to the weights")
     add("--training-seconds", type=parse_positive_float, default=3, help="the least time between two blocked times")
+    add("--wipe-round", type=parse_positive_integer, help="kill and erase the last peer once it has that update")
+    add("--measure-disk", action="store_true", help="first time the writing and syncing of one model per site")
     add("--timeout-seconds", type=parse_positive_float, default=900)
     add("--base-port", type=int, default=7000)
     add("--directory", type=Path, help="parent of the temporary site directories; default: the system's")

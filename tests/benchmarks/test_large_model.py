@@ -21,7 +21,7 @@ def test_benchmark_checks_every_round_and_deletes_its_data(tmp_path, request):
     ports = PortReservations()
     request.addfinalizer(ports.release)
     options = ["--sites=2", "--rounds=2", "--parameters=1e6", "--threads=1", "--training-seconds=0.01"]
-    options += [f"--base-port={ports.reserve(4)}", f"--directory={tmp_path}"]
+    options += [f"--base-port={ports.reserve(4)}", f"--directory={tmp_path}", "--measure-disk"]
     command = [sys.executable, "-m", "benchmarks.large_model", *options]
     result = json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[2]))
     assert len(result["blocked_seconds"]) == 2 and result["step_error"] > 0
