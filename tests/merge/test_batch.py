@@ -29,6 +29,16 @@ def test_checksum_is_the_xor_of_all_bytes():
         assert native.batch.xor_buffers(buffers) == functools.reduce(operator.xor, b"".join(buffers))
 
 
+@pytest.mark.parametrize("target_size", [5, 2**20])
+def test_copy_fills_only_its_ranges_and_refuses_one_outside_the_target(target_size):
+    target = memoryview(bytearray(target_size))
+    native.batch.copy_ranges(target, ((b"ab", 1), (b"c", target_size - 1)))
+    for offset in (-1, target_size - 1):
+        with pytest.raises(ValueError, match="outside the target"):
+            native.batch.copy_ranges(target, ((b"x", 0), (b"yz", offset)))
+    assert target == b"\0ab" + bytes(target_size - 4) + b"c"
+
+
 @pytest.mark.parametrize("lane_count", [0, 1, 3, 127, 2047, 2048, 2049, 43_692])
 @pytest.mark.parametrize("chunk_index", [0, 16_383])
 @pytest.mark.parametrize("is_removal", [False, True])

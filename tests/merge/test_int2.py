@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from harness.reference_merge import merge_model
+from swarmledger.merge import native, quantization
 from swarmledger.merge.codecs import create_codec
+from swarmledger.merge.quantization import Quantization
 from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError
 from tests.merge.helpers import FLOAT_NAMES, create_layout, split_chunks
 from tests.merge.ring_rounds import RingRound
@@ -158,3 +160,19 @@ def test_secure_round_keeps_pruned_zeros_unless_a_site_changes_one(dtype_name, m
     assert float(model["w"][regrown_index]) == pytest.approx(0.1, abs=0.02)
     # The first run, which has the regrown weight, is shorter than two rows.
     assert model["w"][2:][~is_kept[2:]].tobytes() == base["w"][2:][~is_kept[2:]].tobytes()
+
+
+@pytest.mark.skipif(not native.IS_AVAILABLE, reason="needs the native module")
+@pytest.mark.parametrize("code_bits", [2, 8])
+def test_bfloat16_sums_round_once_at_every_scale(code_bits):
+    """A base far below an int8 difference decides its tie. The outer scales give subnormal and limited sums."""
+    generator = np.random.default_rng(0)
+    scales = 2.0 ** np.arange(-160, 140).repeat(4 * 256)
+    factors = 2.0 ** generator.integers(-60, 3, len(scales)) * generator.normal(size=len(scales))
+    base = (scales * factors).clip(-3e38, 3e38).astype(NUMPY_DTYPES["BF16"]).tobytes()
+    differences = (scales * generator.normal(size=len(scales))).tobytes()
+    runs = Quantization(np.array([native.KERNEL_TYPES.index("BF16"), 0, len(scales), 0], "i8").tobytes(), code_bits)
+    codes = quantization.quantize_differences(runs, differences, base, 1)
+    assert native.kernels.quantize_differences(runs, differences, base, 1) == codes
+    expected = quantization.apply_codes(runs, codes, base, b"")
+    assert native.kernels.run_calls((("apply_codes", (runs, codes, base, b"")),)) == [expected]

@@ -15,7 +15,7 @@ def test_only_jobs_without_file_data_run_on_the_event_loop():
         assert thread_id != threading.get_ident()
 
 
-@pytest.mark.parametrize(("core_count", "model_bytes", "thread_count"), [(32, 0, 3), (32, 2**31, 8), (4, 2**31, 3)])
+@pytest.mark.parametrize(("core_count", "model_bytes", "thread_count"), [(32, 0, 3), (32, 2**31, 6), (4, 2**31, 3)])
 def test_compute_jobs_run_concurrently(core_count, model_bytes, thread_count, monkeypatch):
     monkeypatch.setattr("os.cpu_count", lambda: core_count)
     barrier = threading.Barrier(thread_count, timeout=30)

@@ -18,6 +18,7 @@ from swarmledger.ledger.governance import RemoveMember, Revert
 from swarmledger.peer.view import get_peer_state
 from swarmledger.storage.differences import DifferenceWriter
 from swarmledger.storage.models import CorruptModelError, ModelFiles, create_layout, get_difference_name, get_model_name
+from swarmledger.transfer.decoding import ChunkDecoder
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
@@ -125,6 +126,24 @@ def test_majority_exports_the_model_after_a_power_loss_at_the_commit(settings):
         )
 
     run_scenario(lose_power_at_commits, 5, **settings)
+
+
+def test_replies_that_exceed_a_batch_are_decoded_in_parts(monkeypatch):
+    lengths = set()
+    decode_batch = ChunkDecoder.decode_batch
+
+    def record_length(decoder, batch, manifest):
+        lengths.add(len(batch.indices))
+        return decode_batch(decoder, batch, manifest)
+
+    async def close_round(study):
+        await wait_for_full_round(study)
+        assert max(lengths) == 2 and study.checker.counters["stored differences"]
+
+    monkeypatch.setattr("swarmledger.transfer.scheduler.TransferScheduler._get_batch_size", lambda *_: 3)
+    monkeypatch.setattr("swarmledger.transfer.decoding.get_max_batch_bytes", lambda layout: 2 * layout.chunk_size)
+    monkeypatch.setattr(ChunkDecoder, "decode_batch", record_length)
+    run_scenario(close_round)
 
 
 def test_lossless_round_writes_only_the_full_file():
