@@ -10,6 +10,7 @@ import pytest
 
 from simulator.disk import SimulatedFile
 from simulator.operators import apply_change
+from simulator.runtime import SimulatedRuntime
 from simulator.stored_models import holds_model
 from simulator.trainer import download_model
 from swarmledger.archive.model_store import ModelStore
@@ -18,6 +19,7 @@ from swarmledger.ledger.governance import RemoveMember, Revert
 from swarmledger.peer.view import get_peer_state
 from swarmledger.storage.differences import DifferenceWriter
 from swarmledger.storage.models import CorruptModelError, ModelFiles, create_layout, get_difference_name, get_model_name
+from swarmledger.storage.ranges import advance_writeback
 from swarmledger.transfer.decoding import ChunkDecoder
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -237,6 +239,37 @@ def test_second_fsync_of_the_same_file_breaks_the_invariant(writeback, monkeypat
     monkeypatch.setattr(ModelFiles, "install_partial", retry_fsync)
     with pytest.raises(AssertionError, match="stored_difference"):
         run_failed_fsync(writeback, monkeypatch)
+
+
+@pytest.mark.parametrize("failed_offset", [0, 3072])
+def test_write_error_that_the_gather_takes_from_a_window_loses_no_page(is_decoded, monkeypatch, failed_offset):
+    """The window at `failed_offset` ends only after the last chunk is hashed."""
+    finish_writeback, run_blocking, failed_inodes = SimulatedFile.finish_writeback, SimulatedRuntime.run_blocking, []
+
+    def finish_or_fail(file, offset, byte_count):
+        if offset == failed_offset and file._inode not in failed_inodes:
+            failed_inodes.append(file._inode)
+            file._disk.write_error_probability = 1.0
+        try:
+            finish_writeback(file, offset, byte_count)
+        finally:
+            file._disk.write_error_probability = 0.0
+
+    async def delay_window(runtime, function):
+        if getattr(function, "func", None) is advance_writeback and function.args[1] == failed_offset + 1024:
+            await asyncio.sleep(0.2)
+        return await run_blocking(runtime, function)
+
+    async def close_rounds(study):
+        for _ in range(4):
+            await wait_for_full_round(study)
+        assert failed_inodes or is_decoded
+
+    monkeypatch.setattr("swarmledger.tuning.WRITEBACK_WINDOW_BYTES", 1024)
+    monkeypatch.setattr("swarmledger.archive.model_store.get_writeback_delay", lambda files: 0.0)
+    monkeypatch.setattr(SimulatedFile, "finish_writeback", finish_or_fail)
+    monkeypatch.setattr(SimulatedRuntime, "run_blocking", delay_window)
+    run_scenario(close_rounds)
 
 
 def test_corrupt_unsynced_file_is_replaced_from_the_difference(writeback):

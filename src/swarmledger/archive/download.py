@@ -198,20 +198,24 @@ class Download:
     ) -> StoredModel:
         """Fetch, write and hash all chunks. With a `manifest`, the valid chunks of an existing file are kept.
 
-        `defers_writeback` leaves the disk's bandwidth to the difference that `store_model` will get. With a `view` of
-        that difference, the file is only reserved.
+        With `defers_writeback`, the file gets only the disk's bandwidth that is left by its base and by the difference
+        that `store_model` will get. With a `view` of that difference, the file is only reserved.
         """
         services = self._services
+
+        def is_disk_idle() -> bool:
+            return view is None and services.store.is_disk_idle()
+
         self.state = DownloadState.OPENING_FILE
         self._manifest = manifest
         content, did_exist = await services.store.open_partial(self.file_name)
         if did_exist and manifest:
             self.digests = await self._find_valid_chunks(content)
-        self._assembly = assembly = ModelAssembly(view or content, self.digests, services.context, defers_writeback)
+        self._assembly = assembly = ModelAssembly(view or content, self.digests, services.context)
         self.state = DownloadState.FETCHING_CHUNKS
         try:
             self.assign_sources(self._sources)
-            model = await assembly.hash_model()
+            model = await assembly.hash_model(is_disk_idle if defers_writeback else None)
         finally:
             self._assembly = None
             services.scheduler.cancel_transfer(self._transfer)
@@ -220,7 +224,7 @@ class Download:
         for model_id in filter(None, (self.target, result)):
             services.record_model(model_id)
         if hashes_twice:
-            repeated = await ModelAssembly(model.content, self.digests, services.context, True).hash_model()
+            repeated = await ModelAssembly(model.content, self.digests, services.context).hash_model(lambda: False)
             services.record_model(ModelId(repeated.model_hash, result.manifest_hash))
             if repeated.model_hash != model.model_hash:
                 raise CorruptModelError(None, f"the model of round {self.round_number} gave two different hashes")

@@ -77,6 +77,10 @@ class ModelIndex:
         used_hashes = *self.list_current_hashes(), *decoded_hashes
         return [model.content.file for key, (model, _) in self._open_models.items() if key not in used_hashes]
 
+    def is_disk_idle(self) -> bool:
+        """Return whether no writeback is due that a vote could wait for: of a base, or of peers that share the disk."""
+        return not self._pending and not self._writeback_delay_seconds
+
     def find_incomplete_model(self, is_round_busy: bool) -> bytes | None:
         """Return a pending model whose full file is due. The open round's votes need their base in full."""
         now = self._context.get_time()

@@ -7,8 +7,8 @@ import math
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job
 from swarmledger.runtime.threads import Runtime
-from swarmledger.storage.disk import File
 from swarmledger.storage.models import ChunkFile, ModelFiles, StoredModel
+from swarmledger.storage.ranges import advance_writeback
 from swarmledger.tuning import WRITEBACK_WINDOW_BYTES
 
 # What a peer and its trainer lose by reading a model from its difference. See journal/difference-votes.md.
@@ -116,14 +116,8 @@ async def write_back_file(content: ChunkFile, runtime: Runtime, source: StoredMo
     def write_window(first_index: int) -> None:
         if source is not None:
             content.write_chunk(first_index, source.read_chunks(first_index, window_chunk_count))
-        _advance_writeback(content.file, first_index * layout.chunk_size, window_bytes)
+        advance_writeback(content.file, first_index * layout.chunk_size, window_bytes)
 
     if source is not None or layout.chunk_count > window_chunk_count:
         for first_index in range(0, layout.chunk_count, window_chunk_count):
             await runtime.run_blocking(functools.partial(write_window, first_index))
-
-
-def _advance_writeback(file: File, offset: int, window_bytes: int) -> None:
-    file.start_writeback(offset, window_bytes)
-    if offset:
-        file.finish_writeback(offset - window_bytes, window_bytes)

@@ -75,6 +75,13 @@ def write_ranges(file: File, ranges: Sequence[tuple[int, Buffer]]) -> None:
             file.write(offset, data)
 
 
+def advance_writeback(file: File, offset: int, window_bytes: int) -> None:
+    """Start to write the window at `offset` to the disk, and wait for the previous one."""
+    file.start_writeback(offset, window_bytes)
+    if offset:
+        file.finish_writeback(offset - window_bytes, window_bytes)
+
+
 def load_page_cache(file: File, should_continue: Callable[[], bool], stale_files: Sequence[File] = ()) -> None:
     """Read a newly reserved file, which gives it cached pages without any disk I/O.
 

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import hashlib
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from swarmledger import tuning
 from swarmledger.merge.schema import Buffer
@@ -12,7 +12,7 @@ from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.pipeline import OrderedConsumer
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
-from swarmledger.storage.ranges import choose_batch_bytes
+from swarmledger.storage.ranges import advance_writeback, choose_batch_bytes
 from swarmledger.transfer.decoding import DecodedChunks
 
 # The reading runs this far ahead of the SHA-256.
@@ -41,16 +41,14 @@ class ModelAssembly:
     to the event loop in between, because the SHA-256 is the gather's slowest stage.
     """
 
-    def __init__(
-        self, content: ChunkFile, digests: dict[int, bytes], context: TaskContext, defers_writeback: bool = False
-    ) -> None:
+    def __init__(self, content: ChunkFile, digests: dict[int, bytes], context: TaskContext) -> None:
         """`digests` has the chunks that the file already holds. The assembly adds each chunk that it writes."""
         self.digests = digests
         self._content = content
         self._layout = content.layout
         self._context = context
         self._writes: set[asyncio.Task[None]] = set()
-        self._defers_writeback = defers_writeback
+        self._window_write: asyncio.Task[None] | None = None
         self._is_closed = False
         self._progressed = Signal()
         self._batch_size = choose_batch_bytes(self._layout) // self._layout.chunk_size
@@ -76,13 +74,19 @@ class ModelAssembly:
     async def close(self) -> None:
         """Return when nothing writes to the file any more, so that it can be synced or used for another model."""
         self._is_closed = True
-        if self._writes:
-            await asyncio.wait(self._writes)
+        if writes := [write for write in (*self._writes, self._window_write) if write and not write.done()]:
+            await asyncio.wait(writes)
 
-    async def hash_model(self) -> StoredModel:
-        """Return the model when all its chunks are written."""
-        steps = [self._run_hash_jobs(), self._run_hash_jobs()]
-        await run_until_first(*steps, *([] if self._defers_writeback else [self._run_writeback()]))
+    async def hash_model(self, is_disk_idle: Callable[[], bool] | None = None) -> StoredModel:
+        """Return the model when all its chunks are written.
+
+        With `is_disk_idle`, no vote waits for this file, so it goes to the disk only while that is true.
+        """
+        writeback = self._run_writeback() if is_disk_idle is None else self._run_paced_writeback(is_disk_idle)
+        await run_until_first(self._run_hash_jobs(), self._run_hash_jobs(), writeback)
+        if self._window_write is not None:
+            # It may have taken a write error, which a later fsync would then not report.
+            await asyncio.shield(self._window_write)
         manifest = b"".join(self.digests[index] for index in range(self._layout.chunk_count))
         return StoredModel(self._file_hash.sha256.digest(), manifest, self._content)
 
@@ -123,6 +127,20 @@ class ModelAssembly:
             start_writeback = functools.partial(self._content.file.start_writeback, offset, count_new_bytes())
             offset += count_new_bytes()
             await self._context.runtime.run_blocking(start_writeback)
+
+    async def _run_paced_writeback(self, is_disk_idle: Callable[[], bool]) -> None:
+        """Queue two windows at a time, which leaves the disk to the writes that do not wait, until cancelled."""
+        window_bytes = tuning.WRITEBACK_WINDOW_BYTES
+        offset = 0
+
+        def is_window_due() -> bool:
+            return offset + window_bytes <= self._written_count * self._layout.chunk_size and is_disk_idle()
+
+        while await self._progressed.wait_until(is_window_due):
+            write_window = functools.partial(advance_writeback, self._content.file, offset, window_bytes)
+            self._window_write = self._context.tasks.start_task(self._context.runtime.run_blocking(write_window))
+            await asyncio.shield(self._window_write)
+            offset += window_bytes
 
     def _list_unread_chunks(self, batch_count: int) -> range:
         """Return the next `batch_count` batches if they are written, and otherwise an empty range."""
