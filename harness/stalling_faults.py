@@ -34,8 +34,8 @@ def install_stalling_faults(has_fault: Callable[[str], bool]) -> None:
     serve_request = DataPath.serve_request
     error_numbers = itertools.count()
 
-    async def compute_wrong_hash(assembly: ModelAssembly) -> StoredModel:
-        model = await hash_model(assembly)
+    async def compute_wrong_hash(*arguments: Any) -> StoredModel:
+        model = await hash_model(*arguments)
         if has_fault("wrong_hash"):
             return model._replace(model_hash=WRONG_HASH_PREFIX + next(error_numbers).to_bytes(16))
         return model

@@ -33,7 +33,8 @@ def test_check_refuses_a_wrong_hash_and_a_model_that_has_not_moved(model_hash, m
     from benchmarks.large_model import check_models
     from benchmarks.large_trainers import SiteRecord
 
-    record = SiteRecord(1, 0, [], ["a", model_hash], [np.ones(4), np.full(4, merged_value)], [np.full(4, 2.0)])
+    models = [np.ones(4), np.full(4, merged_value)]
+    record = SiteRecord(1, model_hashes=["a", model_hash], models=models, updates=[np.full(4, 2.0)])
     entries = [{"model_hash": "a"}, {"round": 1, "model_hash": "b", "updates": [{}]}]
     with pytest.raises(HarnessError, match=problem):
         check_models([record], entries, argparse.Namespace(dtype="float32", encoding="int2", ranks=1))

@@ -77,8 +77,8 @@ async def check_chunks_are_verified_when_read_back(study):
             content.write_chunk(index, bytes([data[0] ^ 1]))
             corrupt_files.append(content)
 
-    async def hash_and_check(assembly):
-        model = await hash_model(assembly)
+    async def hash_and_check(assembly, *arguments):
+        model = await hash_model(assembly, *arguments)
         check_guard(model.content not in corrupt_files, "the SHA-256 covers bytes that the manifest does not")
         return model
 
