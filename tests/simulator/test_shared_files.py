@@ -63,8 +63,10 @@ def block_downloads(study, sites):
     return blocked_sites
 
 
-@pytest.mark.parametrize(("site_count", "max_group_size"), [(3, 64), (9, 3)])
-def test_acknowledged_file_survives_a_power_loss_and_the_disk_of_its_source(site_count, max_group_size):
+@pytest.mark.parametrize(
+    ("site_count", "settings"), [(3, {}), (4, {"secure_aggregation": True}), (9, {"max_group_size": 3})]
+)
+def test_acknowledged_file_survives_a_power_loss_and_the_disk_of_its_source(site_count, settings):
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
         source = study.sites[-1]
@@ -82,7 +84,7 @@ def test_acknowledged_file_survives_a_power_loss_and_the_disk_of_its_source(site
         await apply_change(study, CHANGE)
         await wait_for_full_round(study)
 
-    assert_scenario_passes(run_scenario, site_count, max_group_size=max_group_size)
+    assert_scenario_passes(run_scenario, site_count, **settings)
 
 
 def test_approved_code_waits_for_a_majority_of_copies():

@@ -349,6 +349,8 @@ class StudyRunner:
             return True
         if peer.key not in peer.history.state.members:
             return peer.key in final_keys
+        if any(map(peer.data.files.list_holders, peer.data.files.list_missing_files())):
+            return True
         if len(peer.history.state.decisions) < proposal.studies[index].decision_count:
             return True
         return not (peer.history.is_complete and has_own_records(peer)) or bool(

@@ -96,7 +96,7 @@ def show_code(study_directory: Path, hash_prefix: str | None, output_directory: 
         "proposals": study.fetch_versions()[1],
         "output_directory": output_directory and str(output_directory),
     }
-    if "proposal_id" not in version and not version["is_approved"]:
+    if not version["is_approved"]:
         study.approvals.record_review(code, study.name)
     if as_json:
         print_json(document)
