@@ -233,3 +233,21 @@ def test_repeated_creation_supplies_an_archive_that_every_site_has_lost(create_c
     (wiped,) = consortium.get_study("study", [consortium[1]]).peers
     assert (unpack_code(wiped, tmp_path / "wiped") / "train.py").read_text() == TRAINER % 10
     wait_until(lambda: "code" not in str(wiped.get_status()["warnings"]), "the end of the warning")
+
+
+@pytest.mark.slow
+def test_site_approves_the_code_of_a_study_that_waits_for_other_sites(create_consortium, tmp_path):
+    consortium, source = create_consortium(3), write_code(tmp_path / "source")
+    proposal_id = consortium.propose_study("study", "--code", source, code={"command": COMMAND}, min_updates=3)
+    consortium.approve_proposal(proposal_id, [consortium[1]])
+    path = consortium[1].path / "studies/study"
+    assert "arrives when it starts" in get_error("code", "show", path)
+    assert "does not match" in get_error("code", "approve", path, "--hash", "0" * 64)
+    code_hash = run_json_command("code", "approve", path)["hash"]
+    consortium.approve_proposal(proposal_id, [consortium[2]])
+    study = consortium.get_study("study")
+    assert [wait_for_code(peer, code_hash)["is_approved"] for peer in study.peers] == [True, True, False]
+    replacement = run_json_command("code", "propose", study[0].path, write_code(source, sample_count=20))
+    study.approve_proposal(replacement["proposal_id"], [study[1]])
+    wait_for_code(study[1], replacement["code_hash"])
+    assert run_json_command("code", "show", path)["difference"]["base_hash"] == code_hash

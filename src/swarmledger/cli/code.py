@@ -1,5 +1,6 @@
 """The `code` commands: review, approve, revoke and replace the training code of a study."""
 
+import contextlib
 import hashlib
 import shlex
 import time
@@ -13,7 +14,7 @@ import msgspec
 from swarmledger.cli.options import DIRECTORY, json_option
 from swarmledger.cli.output import print_fields, print_json, print_line, print_result, print_table
 from swarmledger.cli.proposal_output import print_proposal
-from swarmledger.client.http import ApiConnection, PeerUnreachableError
+from swarmledger.client.http import ApiConnection, HttpStatusError, PeerUnreachableError
 from swarmledger.code.approvals import ApprovalStore, CodeDecision
 from swarmledger.code.archive import CodeFiles, create_archive, hash_archive, parse_archive, write_files
 from swarmledger.code.difference import list_changes
@@ -23,8 +24,8 @@ from swarmledger.code_hash import CODE_HASH_VARIABLE
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.code import compute_code_hash, get_signature_scope, sign_code
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.settings import StudyCode
-from swarmledger.site.directory import Site
+from swarmledger.ledger.settings import StudyCode, StudySettings
+from swarmledger.site.directory import DRAFT_NAME, Site, read_genesis
 from swarmledger.text import escape_text, format_approval, format_bytes, format_list
 
 _COPY_TIMEOUT_SECONDS = 600.0
@@ -42,9 +43,16 @@ class _Study(NamedTuple):
     name: str
     connection: ApiConnection
     approvals: ApprovalStore
+    draft_settings: StudySettings | None
+    """Those of a study that this site has approved, and that is not founded yet."""
 
     def fetch_versions(self) -> tuple[dict[str, Any] | None, list[dict[str, Any]]]:
         """Return the code in effect, and that of each open proposal. The peer also rereads the site's decisions."""
+        if self.draft_settings is not None:
+            raise SwarmLedgerError(
+                f"the study {self.name!r} waits for approvals, and its code arrives when it starts; see `swarmledger "
+                "proposal list`"
+            )
         response = self.connection.request_json("GET", "/v1/code")
         return response["code"], response["proposals"]
 
@@ -111,19 +119,19 @@ def show_code(study_directory: Path, hash_prefix: str | None, output_directory: 
 def approve_code(study_directory: Path, hash_prefix: str | None, as_json: bool) -> None:
     """Permit this site's agent to run the code with its command, in every study of the site that has both."""
     study = _open_study(study_directory)
-    version = study.fetch_version(hash_prefix)
-    reviewed_hash = study.approvals.read_reviewed_hash(study.name)
-    if hash_prefix is None and reviewed_hash not in (None, version["hash"]) and not version["is_approved"]:
-        raise SwarmLedgerError(
-            f"the code has been replaced by {version['hash'][:_PREFIX_LENGTH]} since `swarmledger code show` showed "
-            f"{str(reviewed_hash)[:_PREFIX_LENGTH]}; review it again"
-        )
-    code = parse_description(version)
-    parse_archive(archive := download_archive(study.connection, code))
+    if study.draft_settings is None:
+        code, archive = _fetch_reviewed_code(study, hash_prefix)
+    else:
+        code, archive = _select_code(study, study.draft_settings, hash_prefix), None
     study.approvals.approve_code(code, archive, study.name)
     _notify_peer(study)
-    result = version | {"approval": "approved", "is_approved": True}
-    print_result(result, as_json, f"This site may run the code {version['hash']}: {shlex.join(code.command)}")
+    result = {
+        "hash": compute_code_hash(code).hex(),
+        "command": code.command,
+        "approval": "approved",
+        "is_approved": True,
+    }
+    print_result(result, as_json, f"This site may run the code {result['hash']}: {shlex.join(code.command)}")
 
 
 @code_command.command("revoke")
@@ -201,9 +209,33 @@ def pack_directory(code_directory: Path, site: Site) -> bytes:
 
 def _open_study(study_directory: Path) -> _Study:
     site = Site(study_directory)
-    if (genesis := site.read_genesis()).is_consortium:
+    is_draft = site.config.is_consortium_study and not site.genesis_path.exists()
+    if (genesis := read_genesis(site.path / DRAFT_NAME) if is_draft else site.read_genesis()).is_consortium:
         raise SwarmLedgerError(f"a consortium has no code; pass a study's directory, {site.studies_path / 'NAME'}")
-    return _Study(site, genesis.settings.name, ApiConnection.from_site(study_directory), ApprovalStore(site))
+    settings, connection = genesis.settings, ApiConnection.from_site(study_directory)
+    return _Study(site, settings.name, connection, ApprovalStore(site), settings if is_draft else None)
+
+
+def _fetch_reviewed_code(study: _Study, hash_prefix: str | None) -> tuple[StudyCode, bytes]:
+    """Return the code and its archive. Without a hash, refuse code that has replaced the reviewed one."""
+    version = study.fetch_version(hash_prefix)
+    reviewed_hash = study.approvals.read_reviewed_hash(study.name)
+    if hash_prefix is None and reviewed_hash not in (None, version["hash"]) and not version["is_approved"]:
+        raise SwarmLedgerError(
+            f"the code has been replaced by {version['hash'][:_PREFIX_LENGTH]} since `swarmledger code show` showed "
+            f"{str(reviewed_hash)[:_PREFIX_LENGTH]}; review it again"
+        )
+    code = parse_description(version)
+    parse_archive(archive := download_archive(study.connection, code))
+    return code, archive
+
+
+def _select_code(study: _Study, settings: StudySettings, hash_prefix: str | None) -> StudyCode:
+    if (code := settings.code) is None:
+        raise SwarmLedgerError(f"the study {study.name!r} has no code")
+    if not (code_hash := compute_code_hash(code).hex()).startswith((hash_prefix or "").strip().lower()):
+        raise SwarmLedgerError(f"--hash does not match the code of {study.name!r}, which is {code_hash}")
+    return code
 
 
 def _notify_peer(study: _Study) -> None:
@@ -225,14 +257,13 @@ def _find_approved_code(study: _Study, hash_prefix: str | None) -> StudyCode | N
 def _find_revocable_code(study: _Study, hash_prefix: str | None) -> StudyCode:
     from swarmledger.site.reader import SiteReader
 
+    if study.draft_settings is not None:
+        return _select_code(study, study.draft_settings, hash_prefix)
     try:
         return parse_description(study.fetch_version(hash_prefix))
-    except PeerUnreachableError:
+    except (PeerUnreachableError, HttpStatusError):
         with SiteReader(study.site) as reader:
-            code = reader.history.state.settings.code
-        if code is None or not compute_code_hash(code).hex().startswith(hash_prefix or ""):
-            raise
-        return code
+            return _select_code(study, reader.history.state.settings, hash_prefix)
 
 
 def _choose_command(command_line: str | None, current: dict[str, Any] | None) -> tuple[str, ...]:
@@ -260,7 +291,8 @@ def _describe_difference(study: _Study, code: StudyCode, files: CodeFiles) -> di
     code_hash, decisions = compute_code_hash(code), study.approvals.list_decisions()
     approved = [item for item in decisions if item.is_approved and compute_code_hash(item.code) != code_hash]
     for decision in sorted(approved, key=lambda item: (item.study_name == study.name, item.decided_at), reverse=True):
-        if (archive := study.approvals.read_archive(decision.code)) is not None:
+        with contextlib.suppress(HttpStatusError):
+            archive = study.approvals.read_archive(decision.code) or download_archive(study.connection, decision.code)
             return _compare_versions(decision, parse_archive(archive), files)
     return None
 

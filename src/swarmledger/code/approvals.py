@@ -41,8 +41,10 @@ class ApprovalStore:
         author, trusted = find_author(code, scope, study_name), Site(self._root_path).config.trusted_code_authors
         return "trusted" if author and format_fingerprint(author) in (trusted or ()) else "none"
 
-    def approve_code(self, code: StudyCode, archive: bytes, study_name: str) -> None:
-        self._write_file(self._get_archive_path(code), archive)
+    def approve_code(self, code: StudyCode, archive: bytes | None, study_name: str) -> None:
+        """A study that is not founded yet has no `archive` at this site."""
+        if archive is not None:
+            self._write_file(self._get_archive_path(code), archive)
         self._write_decision(code, study_name, is_approved=True)
 
     def revoke_code(self, code: StudyCode, study_name: str) -> None:
