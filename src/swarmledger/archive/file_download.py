@@ -70,8 +70,9 @@ class FileDownloader:
                     raise RpcError(f"the chunks {batch_indices} of the file {file_id.content_hash.hex()} are corrupt")
                 for index, data in zip(batch_indices, buffers, strict=True):
                     file.write(index * chunk_size, data)
-                    # A large backlog of dirty pages would delay the ledger's syncs.
-                    file.start_writeback(index * chunk_size, len(data))
+                # A large backlog of dirty pages would delay the ledger's syncs.
+                first_index, last_index = min(batch_indices), max(batch_indices)
+                file.start_writeback(first_index * chunk_size, (last_index - first_index + 1) * chunk_size)
 
             await self._context.runtime.run_blocking(write_batch)
             missing_indices.difference_update(batch_indices)

@@ -78,6 +78,8 @@ def check_trainer(view: PeerView) -> Iterator[Alert]:
         cause = f"submitted no update for round {view.state.round + 1}, due {format_duration(overdue_seconds)} ago"
     else:
         return
+    if (code := view.state.settings.code) and view.code_approvals.get(code) not in ("approved", "trusted"):
+        cause += ", and this site has not approved the study's code (see `swarmledger code show`)"
     yield Alert(
         "trainer_stopped",
         f"the trainer of {view.name} has {cause}; start it, or check its log and that it stops training "
