@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 
-from swarmledger.archive.file_store import FileStore
+from swarmledger.archive.file_store import BATCH_SIZE, CHUNK_BYTES, FileStore
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import DIGEST_SIZE, get_digest, hash_chunks, split_digests
@@ -59,7 +59,7 @@ class FileDownloader:
         priority: Priority,
         list_holders: Callable[[], Sequence[Key]],
     ) -> None:
-        chunk_size, missing_indices, is_complete = self._store.chunk_size, set(indices), asyncio.Event()
+        missing_indices, is_complete = set(indices), asyncio.Event()
 
         async def fetch_batch(source: Key, batch_indices: list[int]) -> int:
             request = FileChunkRequest(file_id, batch_indices, priority is Priority.BACKFILL)
@@ -69,10 +69,10 @@ class FileDownloader:
                 if hash_chunks(buffers) != [get_digest(manifest, index) for index in batch_indices]:
                     raise RpcError(f"the chunks {batch_indices} of the file {file_id.content_hash.hex()} are corrupt")
                 for index, data in zip(batch_indices, buffers, strict=True):
-                    file.write(index * chunk_size, data)
+                    file.write(index * CHUNK_BYTES, data)
                 # A large backlog of dirty pages would delay the ledger's syncs.
                 first_index, last_index = min(batch_indices), max(batch_indices)
-                file.start_writeback(first_index * chunk_size, (last_index - first_index + 1) * chunk_size)
+                file.start_writeback(first_index * CHUNK_BYTES, (last_index - first_index + 1) * CHUNK_BYTES)
 
             await self._context.runtime.run_blocking(write_batch)
             missing_indices.difference_update(batch_indices)
@@ -80,7 +80,7 @@ class FileDownloader:
                 is_complete.set()
             return sum(map(len, buffers))
 
-        transfer = Transfer(priority, chunk_size, fetch_batch, list_holders)
+        transfer = Transfer(priority, CHUNK_BYTES, fetch_batch, list_holders, max_batch_size=BATCH_SIZE)
         self._scheduler.assign_chunks(transfer, dict.fromkeys(indices))
         try:
             await is_complete.wait()

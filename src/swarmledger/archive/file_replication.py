@@ -10,7 +10,7 @@ import functools
 from collections.abc import Callable, Mapping
 
 from swarmledger.archive.file_download import FileDownloader
-from swarmledger.archive.file_store import FileStore
+from swarmledger.archive.file_store import BATCH_SIZE, CHUNK_BYTES, FileStore
 from swarmledger.ledger.governance import Proposal
 from swarmledger.ledger.history import History
 from swarmledger.ledger.shared_files import FileId, FileIndex, list_settings_files
@@ -101,10 +101,10 @@ class FileReplication:
         store, indices = self.store, request.indices
         store.get_manifest(request.file_id)
         chunk_count = store.count_chunks(request.file_id)
-        if not (0 < len(indices) <= store.batch_size and min(indices) >= 0 and max(indices) < chunk_count):
-            raise RpcError(f"expected 1 to {store.batch_size} chunk indices below {chunk_count}, got {indices}")
+        if not (0 < len(indices) <= BATCH_SIZE and min(indices) >= 0 and max(indices) < chunk_count):
+            raise RpcError(f"expected 1 to {BATCH_SIZE} chunk indices below {chunk_count}, got {indices}")
         if request.is_backfill:
-            await self._pacer.acquire_send_budget(BACKFILL_RANK, len(indices) * store.chunk_size)
+            await self._pacer.acquire_send_budget(BACKFILL_RANK, len(indices) * CHUNK_BYTES)
 
         async def produce_reply() -> tuple[ChunkReply, BufferList]:
             return pack_chunks(await store.read_chunks(request.file_id, indices))

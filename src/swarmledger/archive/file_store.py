@@ -20,17 +20,18 @@ from swarmledger.transfer.chunks import EncodedChunk
 
 logger = logging.getLogger(__name__)
 
+CHUNK_BYTES = 64 * 1024
+BATCH_SIZE = MAX_REQUEST_BYTES // CHUNK_BYTES
+"""The most chunks of one read or request."""
+
 
 class MissingFileError(TransientError):
     """This peer does not hold the file, or has just found its copy corrupt."""
 
 
 class FileStore:
-    def __init__(self, disk: Disk, chunk_size: int, context: TaskContext) -> None:
+    def __init__(self, disk: Disk, context: TaskContext) -> None:
         self.disk = disk
-        self.chunk_size = chunk_size
-        self.batch_size = max(1, MAX_REQUEST_BYTES // chunk_size)
-        """The most chunks of one read."""
         self.manifests: dict[FileId, bytes] = {}
         """Those of the held files."""
         self._context = context
@@ -41,7 +42,7 @@ class FileStore:
         self._unused_names: set[str] = set()
 
     def count_chunks(self, file_id: FileId) -> int:
-        return -(-file_id.byte_count // self.chunk_size)
+        return -(-file_id.byte_count // CHUNK_BYTES)
 
     def get_manifest(self, file_id: FileId) -> bytes:
         if file_id not in self.manifests:
@@ -51,11 +52,11 @@ class FileStore:
     async def scan_file(self, file: File) -> tuple[FileId, bytes]:
         """Read all of `file`, and return its ID and its manifest."""
         content_hash, digests = hashlib.sha256(), list[bytes]()
-        byte_count, batch_bytes = await self._run_blocking(file.get_size), self.batch_size * self.chunk_size
+        byte_count, batch_bytes = await self._run_blocking(file.get_size), BATCH_SIZE * CHUNK_BYTES
 
         def hash_batch(offset: int) -> None:
             content_hash.update(data := memoryview(file.read(offset, batch_bytes)))
-            digests.extend(hash_chunks([data[i : i + self.chunk_size] for i in range(0, len(data), self.chunk_size)]))
+            digests.extend(hash_chunks([data[i : i + CHUNK_BYTES] for i in range(0, len(data), CHUNK_BYTES)]))
 
         for offset in range(0, byte_count, batch_bytes):
             async with self._lock:
@@ -115,7 +116,7 @@ class FileStore:
 
         def read_batch() -> list[EncodedChunk]:
             file = self.disk.open_file(get_file_name(file_id))
-            buffers = [file.read(index * self.chunk_size, self.chunk_size) for index in indices]
+            buffers = [file.read(index * CHUNK_BYTES, CHUNK_BYTES) for index in indices]
             return list(map(EncodedChunk, buffers, hash_chunks(buffers)))
 
         try:
@@ -133,8 +134,8 @@ class FileStore:
 
     async def iterate_content(self, file_id: FileId) -> AsyncIterator[bytes]:
         indices = range(self.count_chunks(file_id))
-        for start in indices[:: self.batch_size]:
-            chunks = await self.read_chunks(file_id, indices[start : start + self.batch_size])
+        for start in indices[::BATCH_SIZE]:
+            chunks = await self.read_chunks(file_id, indices[start : start + BATCH_SIZE])
             yield b"".join(chunk.data for chunk in chunks)
 
     async def prune_files(self, required_ids: Collection[FileId]) -> None:

@@ -107,7 +107,7 @@ class DataPath:
             kernel_health=self.kernel_health,
             context=context,
         )
-        file_store = FileStore(disk, layout.chunk_size, context)
+        file_store = FileStore(disk, context)
         file_downloader = FileDownloader(file_store, scheduler, client, context)
         self.files = FileReplication(
             signer.key, history, file_store, file_downloader, self._services.pacer, lambda: detector.online, context

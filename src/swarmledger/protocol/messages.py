@@ -527,7 +527,7 @@ class ModelChunkRequest(Record, frozen=True, tag=24):
 
 
 class FileManifestRequest(Record, frozen=True, tag=80):
-    """The reply has the digest of each chunk of a shared file. Its chunks have the size of the model's."""
+    """The reply has the digest of each chunk of a shared file."""
 
     file_id: FileId
 

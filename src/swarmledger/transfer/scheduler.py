@@ -92,6 +92,8 @@ class Transfer:
     """The expected encoded size of a chunk."""
     fetch_chunks: FetchChunks
     find_holders: Callable[[], Sequence[Key]] = tuple
+    max_batch_size: int | None = None
+    """The most chunks of one request, if they do not have the size of the model's."""
     is_urgent: bool = False
     """Whether the object is a committed model that this peer needs for the open round. A majority can serve it."""
     window_bytes: float = math.inf
@@ -230,7 +232,7 @@ class TransferScheduler:
 
     def _get_batch_size(self, transfer: Transfer, key: Key) -> int:
         """A request covers several chunks if the link is fast enough that the processor is the limit."""
-        link, max_count = self._router.find_route(key), get_max_request_chunks(self._layout)
+        link, max_count = self._router.find_route(key), transfer.max_batch_size or get_max_request_chunks(self._layout)
         if link is not None and link.connection.is_loopback:
             return max(1, min(int(MAX_REQUEST_BYTES / transfer.chunk_bytes), max_count))
         # Concurrent studies overlap each other's stages. Their first requests stay small, for an early first reply.
