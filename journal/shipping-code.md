@@ -38,6 +38,18 @@ The archive is the first *shared file*: any content whose SHA-256 and size the l
 
 `study create` cannot wait for copies, because no other site has consented yet. Its archive is as durable as its initial model.
 
+### A large file
+
+With the archive's limit raised, three real peers copied a file of 600 MB from one to the other two, beside rounds of 1 s with a model of 16 kB. They shared two cores of an overloaded machine, and each variant ran once. Every round merged every update.
+
+| Variant | Seconds | Peak memory of a peer |
+|---|---|---|
+| The model's chunk size, here 1 KiB, and one writeback per chunk | 36 | 233 MB |
+| The same with one writeback per request | 38 | 231 MB |
+| Chunks of 64 KiB (chosen) | 8.3 | 106 MB |
+
+Files of gigabytes still need three things. The disk forecast and a consortium's reservations do not count shared files, `study delete` keeps them, and every start reads them whole.
+
 ## Wrong guesses
 
 - `pathspec.GitIgnoreSpec` seemed to give Git's result when each entry of a directory walk is checked. A seeded comparison with `git ls-files` differed in 27 of 40 trees. The library applies a directory's pattern to everything below it, so `!*/` or `!/src` included files that Git ignores, which would have shipped data. Each pattern and path now ends with a marker, and 60 of 60 trees agree.
