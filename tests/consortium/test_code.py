@@ -232,7 +232,8 @@ def test_repeated_creation_supplies_an_archive_that_every_site_has_lost(create_c
     consortium[1].start()
     (wiped,) = consortium.get_study("study", [consortium[1]]).peers
     assert (unpack_code(wiped, tmp_path / "wiped") / "train.py").read_text() == TRAINER % 10
-    wait_until(lambda: "code" not in str(wiped.get_status()["warnings"]), "the end of the warning")
+    wait_until(lambda: "code archive" not in str(wiped.get_status()["warnings"]), "the end of the warning")
+    wait_until(lambda: "has not approved" in str(wiped.get_status()["warnings"]), "the cause of the missing trainer")
 
 
 @pytest.mark.slow
