@@ -110,3 +110,18 @@ def test_trainer_that_ignores_the_finish_is_stopped(create_cluster, create_agent
     assert wait_for_agent_state(peer, "finished") == -signal.SIGTERM
     assert len(agent.list_runs()) == 1
     assert not agent.list_live_runs()
+
+
+def test_agent_refuses_invalid_settings_at_its_start(create_cluster, create_agent, tmp_path):
+    cluster = create_cluster(2, start=False)
+    first_agent = create_agent(cluster[0], work_directory=str(tmp_path / "shared")).start()
+    wait_until((tmp_path / "shared" / ".site").exists, "the first agent")
+    first_agent.stop()
+    for config, message in (
+        ({"url": "peer.example:7401"}, "agent.toml: url must be"),
+        ({"ca_file": "missing.pem"}, "cannot read"),
+        ({"work_directory": str(tmp_path / "shared")}, "is the work_directory of site-0000"),
+    ):
+        agent = create_agent(cluster[1], **config).start()
+        assert agent.process.wait(60) == 1
+        assert message in agent.log_path.read_text()

@@ -11,6 +11,7 @@ import pytest
 
 from harness.processes import start_process
 from tests.agent.studies import approve_code, propose_code, wait_for_agent_state
+from tests.support.certificates import Authority
 from tests.support.cluster import run_json_command, wait_until
 from tests.support.ports import PortReservations
 
@@ -103,8 +104,10 @@ def slurm():
 
 
 def test_jobs_train_a_study_through_faults(slurm, create_cluster, create_agent, code_directory, tmp_path):
-    cluster = create_cluster(1, close_early=True)
+    cluster = create_cluster(1, start=False, close_early=True)
     peer = cluster[0]
+    Authority(tmp_path / "ca.pem").enable_https(peer.path)
+    peer.start()
     propose_code(peer, code_directory)
     config = {"work_directory": str(tmp_path / "shared %j 'x'"), "process_environment": slurm.environment}
     agent = create_agent(peer, "--launcher", "slurm", **config).start()

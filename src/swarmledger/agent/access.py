@@ -8,8 +8,9 @@ from cryptography import x509
 
 from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.runs import Run
-from swarmledger.client.http import TOKEN_FILE_VARIABLE, URL_VARIABLE, ApiConnection
+from swarmledger.client.http import TOKEN_FILE_VARIABLE, URL_VARIABLE, parse_url
 from swarmledger.client.tls import CA_FILE_VARIABLE, read_certificates
+from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import read_text, write_file
 from swarmledger.ledger.members import split_address
 from swarmledger.site import tokens
@@ -30,9 +31,14 @@ def grant_access(site: Site, config: AgentConfig, run: Run, is_remote: bool) -> 
         variables[CA_FILE_VARIABLE] = str(root.path.absolute() / config.ca_file)
     else:
         variables |= _share_certificate(root, run, is_remote)
-    # This refuses a malformed url.
-    ApiConnection.from_environment(variables)
     return variables
+
+
+def check_access_config(root: Site, config: AgentConfig) -> None:
+    if config.url is not None and parse_url(config.url.strip()) is None:
+        raise SwarmLedgerError(f"url must be http://HOST:PORT or https://HOST:PORT, got {config.url!r}")
+    if config.ca_file is not None:
+        read_certificates(root.path / config.ca_file)
 
 
 def revoke_access(root_path: Path, study_name: str | None) -> None:

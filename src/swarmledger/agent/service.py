@@ -11,14 +11,14 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
-from swarmledger.agent.access import choose_url
+from swarmledger.agent.access import check_access_config, choose_url
 from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.launchers import create_launchers
 from swarmledger.agent.slots import assign_slots
 from swarmledger.agent.study import StudyTrainer
 from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.files import read_text, write_file
+from swarmledger.files import attribute_errors, read_text, write_file
 from swarmledger.site.directory import AGENT_CONFIG_NAME, AGENT_LOCK_NAME, Site
 from swarmledger.transport.sockets import is_loopback_name
 
@@ -62,6 +62,8 @@ class Agent:
             self._stop_trainers()
 
     def _check_config(self) -> None:
+        with attribute_errors(self._site.path / AGENT_CONFIG_NAME):
+            check_access_config(self._site, self._config)
         if self._launcher_name != "slurm":
             return
         if missing := [name for name in ("sbatch", "squeue", "scancel") if shutil.which(name) is None]:

@@ -72,7 +72,7 @@ class ApiConnection:
         settings_path = site_directory / "peer.toml"
         settings = read_toml(settings_path, dict)
         api_listen, certificate = settings.get("api_listen"), settings.get("api_tls_certificate")
-        address = _parse_url(f"http://{api_listen}") if isinstance(api_listen, str) else None
+        address = parse_url(f"http://{api_listen}") if isinstance(api_listen, str) else None
         if address is None:
             raise SwarmLedgerError(f'api_listen in {settings_path} must be "HOST:PORT", got {api_listen!r}')
         if certificate is not None and not (isinstance(certificate, str) and certificate.isprintable()):
@@ -89,7 +89,7 @@ class ApiConnection:
         url, token_file = environment.get(URL_VARIABLE), environment.get(TOKEN_FILE_VARIABLE)
         if not url or not token_file:
             raise SwarmLedgerError(f"pass a site directory, or set both {URL_VARIABLE} and {TOKEN_FILE_VARIABLE}")
-        address = _parse_url(url.strip())
+        address = parse_url(url.strip())
         if address is None:
             raise SwarmLedgerError(f"{URL_VARIABLE} must be http://HOST:PORT or https://HOST:PORT, got {url!r}")
         verification = None
@@ -266,7 +266,7 @@ def _has_begun(response: http.client.HTTPResponse, readable_stream: socket.socke
     return True
 
 
-def _parse_url(url: str) -> tuple[str, int] | None:
+def parse_url(url: str) -> tuple[str, int] | None:
     """Return None for a malformed URL, or a host name that the socket module cannot encode."""
     try:
         parts = urlsplit(url)
