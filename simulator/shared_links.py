@@ -46,9 +46,12 @@ class SharedSites:
     def __init__(
         self, loop: VirtualLoop, site_count: int, bytes_per_second: float, *, is_coordinated: bool = True
     ) -> None:
+        self.link_rates = [bytes_per_second] * site_count
+        """In bytes per second, by site index. It applies to the studies that start later."""
+        self.round_trip_seconds = 0.008
         logging.disable()
         skip_needless_self_tests()
-        _queue_frames_by_site(loop, bytes_per_second)
+        _queue_frames_by_site(loop)
         _write_files_in_place()
         self._loop, self._site_count, self._is_coordinated = loop, site_count, is_coordinated
         self._links = collections.defaultdict[bytes, SharedLink](SharedLink)
@@ -61,7 +64,8 @@ class SharedSites:
             table = _SETTINGS | {"name": f"study-{index}", "min_updates": self._site_count // 2} | settings
             schedule = create_scripted_schedule(0, self._site_count, table, parameter_count=parameter_count)
             studies.append(study := Study(self._loop, schedule))
-            for site in study.sites:
+            for site, rate in zip(study.sites, self.link_rates, strict=True):
+                site.host.bytes_per_second, site.host.latency_seconds = rate, self.round_trip_seconds / 4
                 site.traffic = self._traffic[site.key]
                 site.shared_link = self._links[site.key] if self._is_coordinated else None
                 site.start_process(study.genesis, lambda *_: None)
@@ -122,7 +126,7 @@ def _write_files_in_place() -> None:
     mock.patch.object(Inode, "sync_data", lambda _: None).start()
 
 
-def _queue_frames_by_site(loop: VirtualLoop, bytes_per_second: float) -> None:
+def _queue_frames_by_site(loop: VirtualLoop) -> None:
     """A frame enters its receiver's queue when it starts to leave its sender's."""
     enqueue_frame, count_bytes = SimulatedConnection._enqueue_frame, SimulatedConnection.count_unacknowledged_bytes
     upload_times, download_times = (
@@ -132,17 +136,19 @@ def _queue_frames_by_site(loop: VirtualLoop, bytes_per_second: float) -> None:
     queued_counts = collections.Counter[SimulatedConnection]()
 
     def enqueue_upload(connection: SimulatedConnection, header: bytes | None, payload: bytes, _seconds: float) -> None:
-        key, seconds = connection.host.key, (len(header or b"") + len(payload)) / bytes_per_second
+        key, seconds = connection.host.key, (len(header or b"") + len(payload)) / connection.host.bytes_per_second
         starts_at = max(upload_times[key], loop.now)
         upload_times[key] = starts_at + seconds
         queued_counts[connection] += len(payload)
         loop.call_at(starts_at, enqueue_download, connection, header, payload, seconds)
 
     def enqueue_download(connection: SimulatedConnection, header: bytes | None, payload: bytes, seconds: float) -> None:
-        key = connection.remote.host.key
-        download_times[key] = max(download_times[key], loop.now) + seconds
+        host = connection.remote.host
+        download_seconds = seconds * connection.host.bytes_per_second / host.bytes_per_second
+        download_times[host.key] = max(download_times[host.key], loop.now) + download_seconds
         queued_counts[connection] -= len(payload)
-        enqueue_frame(connection, header, payload, max(0, download_times[key] - max(connection._drained_at, loop.now)))
+        arrives_at = max(download_times[host.key], loop.now + seconds)
+        enqueue_frame(connection, header, payload, max(0, arrives_at - max(connection._drained_at, loop.now)))
 
     mock.patch.multiple(
         SimulatedConnection,
