@@ -180,7 +180,7 @@ class Study:
         return Genesis(
             format_version=LEDGER_FORMAT_VERSION,
             created_at_milliseconds=0,
-            settings=parse_settings(self.schedule.settings),
+            settings=parse_settings(self.schedule.settings, LEDGER_FORMAT_VERSION),
             founders=tuple(site.member for site in self.active_sites),
             tensors=tensors,
             model_hash=hashlib.sha256(content).digest(),

@@ -18,7 +18,8 @@ from harness.withholding import WithholdingLimits, list_withholding_errors
 
 DEFECT_CODES = ("invalid_update", "too_large", "wrong_base_model")
 MIN_MASKED_UPDATE_COUNT = 3
-DEFAULT_MAX_GROUP_SIZE = 64
+DEFAULT_MAX_GROUP_SIZE = 96
+MAX_MASKED_GROUP_SIZE = 64
 # After repeated updates, as in docs/secure-aggregation.md.
 MAX_WEIGHT_FACTOR = 12
 MAX_RETRIED_WEIGHT_FACTOR = 68
@@ -158,7 +159,8 @@ def get_min_updates(timeline: Timeline, entry: dict[str, Any]) -> int:
 
 
 def count_groups(member_count: int, max_group_size: int) -> int:
-    """Return 1, or the smallest power of two that gives groups of at most half of `max_group_size`."""
+    """Return those of a secure round: 1, or the least power of two that gives groups of at most half the limit."""
+    max_group_size = min(max_group_size, MAX_MASKED_GROUP_SIZE)
     if member_count <= max_group_size:
         return 1
     return 1 << math.ceil(math.log2(member_count / max(2, max_group_size // 2)))

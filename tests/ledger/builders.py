@@ -51,7 +51,7 @@ class Study:
         self.genesis = Genesis(
             format_version=format_version,
             created_at_milliseconds=0,
-            settings=parse_settings({"name": "test-study", "min_updates": 1, **settings}),
+            settings=parse_settings({"name": "test-study", "min_updates": 1, "max_group_size": 64, **settings}),
             founders=tuple(self.records[:founder_count]),
             tensors=(("weight", "F32", (1024,)),),
             model_hash=hash_text("model 0"),

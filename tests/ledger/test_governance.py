@@ -12,6 +12,7 @@ from swarmledger.ledger.governance import (
     apply_proposal,
 )
 from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.settings import parse_settings, update_settings
 from tests.ledger.builders import Study, create_member
 from tests.ledger.test_validation import assert_refused
 
@@ -146,7 +147,28 @@ def test_settings_apply_from_the_next_round_and_none_restores_the_default():
     assert study.history.get_settings(2) == expected
 
 
-@pytest.mark.parametrize("max_group_size", [2, 3, 16, 64])
+@pytest.mark.parametrize(
+    ("values", "format_version", "member_count", "group_count"),
+    [
+        ({}, 5, 96, 1),
+        ({}, 5, 97, 4),
+        ({}, 5, 1000, 32),
+        ({"secure_aggregation": True}, 5, 72, 4),
+        ({"max_group_size": None}, 4, 72, 4),
+    ],
+)
+def test_default_group_count(values, format_version, member_count, group_count):
+    settings = update_settings(parse_settings({"name": "study"}), values, format_version)
+    members = [replace(MEMBER, key=index.to_bytes(32)) for index in range(member_count)]
+    assert MemberSet(members, settings.effective_group_size).group_count == group_count
+
+
+def test_group_above_64_members_needs_format_5():
+    with pytest.raises(LedgerError, match="above 64 needs `study upgrade`"):
+        parse_settings({"name": "study", "max_group_size": 65}, 4)
+
+
+@pytest.mark.parametrize("max_group_size", [2, 3, 16, 64, 96])
 def test_groups_partition_the_members_within_the_size_limit(max_group_size):
     for member_count in (*range(1, 140), 1000, 1280):
         members = MemberSet([replace(MEMBER, key=index.to_bytes(32)) for index in range(member_count)], max_group_size)

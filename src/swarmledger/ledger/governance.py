@@ -284,7 +284,7 @@ def _has_values(settings: StudySettings, values: Mapping[str, Any], format_versi
 
 
 def create_member_set(members: Iterable[Member], settings: StudySettings) -> MemberSet:
-    member_set = MemberSet(list(members), settings.max_group_size)
+    member_set = MemberSet(list(members), settings.effective_group_size)
     if len(member_set) > MAX_MEMBER_COUNT:
         raise LedgerError(f"the study would have {len(member_set)} members; the limit is {MAX_MEMBER_COUNT}")
     if settings.merge == "median" and member_set.group_count > 1:

@@ -197,7 +197,7 @@ class History:
         members, position = self.state.members, bisect.bisect_left(self.membership_rounds, round_number)
         is_current = position == len(self.membership_rounds)
         records = tuple(members) if is_current else self.get_checkpoint(self.membership_rounds[position]).members
-        return MemberSet(records, self.get_settings(round_number).max_group_size)
+        return MemberSet(records, self.get_settings(round_number).effective_group_size)
 
     def get_settings(self, round_number: int) -> StudySettings:
         settings, position = self.state.settings, bisect.bisect_left(self.settings_rounds, round_number)

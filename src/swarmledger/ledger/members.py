@@ -13,6 +13,8 @@ from swarmledger.ledger.signing import KEY_SIZE, Key
 MAX_MEMBER_COUNT = 1024 + 256
 MAX_NAME_LENGTH = 100
 INCARNATION_SIZE = 16
+# The square root of the most members, which gives a peer the fewest neighbors.
+_MAX_TARGET_GROUP_SIZE = 32
 
 
 class Member(Record, frozen=True):
@@ -107,5 +109,5 @@ def _compute_group_count(member_count: int, max_group_size: int) -> int:
     """Return 1 or a power of two, so that groups are rearranged only when the member count doubles or halves."""
     if member_count <= max_group_size:
         return 1
-    target_size = max(2, max_group_size // 2)
+    target_size = min(max(2, max_group_size // 2), _MAX_TARGET_GROUP_SIZE)
     return 1 << (-(-member_count // target_size) - 1).bit_length()

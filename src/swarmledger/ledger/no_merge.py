@@ -11,7 +11,7 @@ from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader
 from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.outliers import find_dominant_sites, find_dominant_unchanged_sites
-from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
+from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE, MAX_MASKED_GROUP_SIZE
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.sum_combinations import CANCELLING_WEIGHT_RATIO
@@ -100,7 +100,8 @@ def _find_min_updates(rule: ContributionRule, updates: Sequence[UpdateHeader], c
 
 
 def _find_group_size(rule: ContributionRule, updates: Sequence[UpdateHeader]) -> int | None:
-    group_size = min(len(rule.members), DEFAULT_MAX_GROUP_SIZE)
+    max_size = MAX_MASKED_GROUP_SIZE if rule.settings.secure_aggregation else DEFAULT_MAX_GROUP_SIZE
+    group_size = min(len(rule.members), max_size)
     if rule.members.group_count == 1 or _is_merged(rule, updates):
         return None
     members = MemberSet(tuple(rule.members), group_size)

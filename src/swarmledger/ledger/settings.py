@@ -14,7 +14,11 @@ from swarmledger.ledger.formats.rules import get_format_rules
 
 MAX_SETTINGS_BYTES = 64 * 1024
 MAX_CODE_ARCHIVE_BYTES = 64 * 1024 * 1024
-DEFAULT_MAX_GROUP_SIZE = 64
+DEFAULT_MAX_GROUP_SIZE = 96
+"""Two levels cost the fast sites of uneven links a further update's bytes. See journal/slow-majority.md."""
+MAX_MASKED_GROUP_SIZE = 64
+"""The most masked codes whose sum fits a lane."""
+_FORMAT_4_MAX_GROUP_SIZE = 64
 DEFAULT_MIN_UPDATES = 3
 """With two updates, each of the two sites can compute the other's from the merged model."""
 DEFAULT_MAX_SAMPLE_COUNT_RATIO = 10_000.0
@@ -110,6 +114,10 @@ class StudySettings(_Table, frozen=True):
         return DEFAULT_MAX_SAMPLE_COUNT_RATIO if self.max_sample_count_ratio is None else self.max_sample_count_ratio
 
     @property
+    def effective_group_size(self) -> int:
+        return min(self.max_group_size, MAX_MASKED_GROUP_SIZE) if self.secure_aggregation else self.max_group_size
+
+    @property
     def update_encoding(self) -> str:
         """Secure aggregation has its own encoding, which overrides `compression`."""
         return "masked" if self.secure_aggregation else self.compression
@@ -127,6 +135,9 @@ def parse_settings(table: Mapping[str, Any], format_version: int = LEDGER_FORMAT
     """Validate a parsed study.toml. Values pass through JSON, the form in which genesis.json and trainers get them."""
     if not get_format_rules(format_version).has_optional_settings:
         table = upgrade_settings(table)
+    has_large_groups = get_format_rules(format_version).has_large_groups
+    if not has_large_groups:
+        table = {"max_group_size": _FORMAT_4_MAX_GROUP_SIZE, **table}
     try:
         settings = msgspec.json.decode(msgspec.json.encode(table), type=StudySettings)
         byte_count = len(encode_value(settings))
@@ -136,6 +147,10 @@ def parse_settings(table: Mapping[str, Any], format_version: int = LEDGER_FORMAT
         raise LedgerError(f"invalid study settings: {error}") from None
     if byte_count > MAX_SETTINGS_BYTES and get_format_rules(format_version).limits_settings_size:
         raise LedgerError(f"the study settings take {byte_count} bytes; the limit is {MAX_SETTINGS_BYTES}")
+    if settings.max_group_size > _FORMAT_4_MAX_GROUP_SIZE and not has_large_groups:
+        raise LedgerError(
+            f"invalid study settings: a max_group_size above {_FORMAT_4_MAX_GROUP_SIZE} needs `study upgrade`"
+        )
     if settings.merge == "clipped_mean" and settings.clip_distance is None:
         raise LedgerError('invalid study settings: merge = "clipped_mean" needs clip_distance')
     if settings.merge == "median" and settings.secure_aggregation:

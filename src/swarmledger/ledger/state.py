@@ -240,7 +240,7 @@ def restore_state(checkpoint: Checkpoint, decisions: tuple[Decision, ...]) -> St
         fields["generations"] = msgspec.msgpack.decode(checkpoint.generations, type=dict[bytes, int])
     except DECODE_ERRORS as error:
         raise LedgerError(f"the checkpoint after round {checkpoint.round} is malformed: {error}") from None
-    fields["members"] = MemberSet(checkpoint.members, settings.max_group_size)
+    fields["members"] = MemberSet(checkpoint.members, settings.effective_group_size)
     fields["next_format_version"] = max(checkpoint.format_version, BASE_FORMAT_VERSION)
     configuration = Configuration(*[fields.pop(field.name) for field in dataclasses.fields(Configuration)])
     return StudyState(configuration=configuration, decisions=decisions, **fields)

@@ -30,7 +30,7 @@ def estimate_peak_bytes(layout: ModelLayout, settings: StudySettings, member_cou
     # The size of a lossless update depends on its values.
     is_lossless = settings.update_encoding == "lossless"
     update_bytes = layout.data_size if is_lossless else estimate_update_size(layout, settings.update_encoding)
-    owned_bytes = update_bytes // min(member_count, settings.max_group_size)
+    owned_bytes = update_bytes // min(member_count, settings.effective_group_size)
     difference_bytes = compute_difference_capacity(layout, settings.merged_encoding)
     keeps_all_chunks = settings.merged_encoding != "lossless" and not difference_bytes
     merged_bytes = estimate_update_size(layout, settings.merged_encoding) if keeps_all_chunks else owned_bytes
