@@ -56,7 +56,7 @@ def run_scenario(schedule: Schedule, scenario: Scenario, should_log: bool = Fals
     if schedule.seed % 2:
         tuning.EARLY_DISTANCE_BYTES = 1
     if schedule.has_small_input_backups:
-        tuning.MIN_INPUT_BACKUP_OWNER_COUNT = 2
+        tuning.MIN_INPUT_BACKUP_GROUP_SIZE = 2
     if schedule.checkpoint_round_count is not None:
         tuning.CHECKPOINT_ROUND_COUNT, tuning.MAX_ENTRY_REPLY_BYTES = schedule.checkpoint_round_count, 1
         # Faults then also hit peers that lack old entries.

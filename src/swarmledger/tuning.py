@@ -43,12 +43,10 @@ MIN_GRACE_SECONDS = 1.0
 ASSUMED_SUBMIT_BYTES_PER_SECOND = 256 * MIB
 # A sealed upload gets a grace period of at least this many failure timeouts, because its reports are that old.
 MIN_GRACE_TIMEOUTS = 1 / 2
-# This part of a group owns chunks however slow its links are, so that no link carries more than four shares.
+# Moves leave this part of a group's owners. Half as large a part of a group owns chunks however slow its links are.
 MIN_OWNER_FRACTION = 1 / 4
-# The link rates that get the full and the least owner weight, relative to the upper quartile.
-# The bands are wide, because the measured rates of equal links differ.
-FULL_WEIGHT_RATE_RATIO = 0.4
-MIN_WEIGHT_RATE_RATIO = 0.2
+# Links with this part of the slowest owner's rate own chunks too, because the measured rates of equal links differ.
+MIN_OWNER_RATE_RATIO = 1 / 2
 # An owner is slow if its submission or upload takes this many times the median. See journal/data-path.md.
 SLOW_OWNER_FACTOR = 1.6
 # A submission that exceeds the median by less differs only by scheduling noise.
@@ -65,8 +63,8 @@ LAGGING_PERCENT = 50
 MIN_MOVE_SECONDS = 0.2
 # The part of the other owners' time by which an owner may lag: their spread, and the age of the reports.
 LAG_MARGIN_FRACTION = 1 / 4
-# Input backups are one owner's share of each update, so with fewer owners in a group they cost too much.
-MIN_INPUT_BACKUP_OWNER_COUNT = 16
+# Input backups add one share to an owner's traffic: up to 6% in a group of this size, and more in smaller ones.
+MIN_INPUT_BACKUP_GROUP_SIZE = 16
 # With fewer owners in a group, their reports cannot tell which end of a transfer is slow.
 MIN_REPORTING_OWNER_COUNT = 3
 # An upload may take this many times as long as most others did, plus the grace period.
@@ -106,7 +104,6 @@ CATCH_UP_ROUND_COUNT = 3
 MAX_AWAITED_DOWNLOAD_INTERVALS = 2
 
 assert GRACE_INTERVALS < MAX_GRACE_INTERVALS
-assert MIN_WEIGHT_RATE_RATIO < FULL_WEIGHT_RATE_RATIO
 assert MIN_OWNER_FRACTION + MAX_SLOW_MACHINE_FRACTION < 1
 
 # Links and calls.
@@ -173,6 +170,9 @@ GATHER_LAG_FRACTION = 1.0
 WINDOW_GAIN = 2.0
 # Keeps several sources busy on a slow link.
 MIN_WINDOW_BYTES = 1 * MIB
+# That minimum is lowered to what a router can queue. Lost packets also stall the site's upload, whose requests and
+# acknowledgments share the connections. See journal/slow-majority.md.
+ROUTER_QUEUE_SECONDS = 0.08
 # A catch-up over several rounds starts with this much in flight, because reconnections still fill the link.
 INITIAL_CATCH_UP_WINDOW_BYTES = 48 * KIB
 # Requests that a source holds fill a priority's window but not the link, so each lower priority keeps this part.

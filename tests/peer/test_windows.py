@@ -1,6 +1,8 @@
+from types import SimpleNamespace
+
 import pytest
 
-from swarmledger.transfer.windows import compute_request_bytes
+from swarmledger.transfer.windows import compute_request_bytes, compute_window_bytes
 
 
 @pytest.mark.parametrize(
@@ -17,3 +19,17 @@ from swarmledger.transfer.windows import compute_request_bytes
 )
 def test_request_size_follows_the_share_and_the_link(share_bytes, download_rate, round_trip_seconds, expected_bytes):
     assert compute_request_bytes(share_bytes, download_rate, round_trip_seconds) == pytest.approx(expected_bytes)
+
+
+@pytest.mark.parametrize(
+    ("download_rate", "round_trip_seconds", "expected_bytes"),
+    [
+        pytest.param(125e6, 0.05, 17.5e6, id="twice the path"),
+        pytest.param(20e6, 0.0, 2**20, id="short path gets the minimum"),
+        pytest.param(4e6, 0.0, 320_000, id="slow link gets what its router can queue"),
+        pytest.param(1e5, 0.0, 3 * 2**16, id="at least three chunks"),
+    ],
+)
+def test_window_follows_the_link(download_rate, round_trip_seconds, expected_bytes):
+    layout = SimpleNamespace(chunk_size=2**16)
+    assert compute_window_bytes(layout, download_rate, round_trip_seconds) == pytest.approx(expected_bytes)

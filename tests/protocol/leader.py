@@ -23,6 +23,7 @@ STATUS = {
     "disconnected_members": (),
     "leader_failure": None,
     "non_serving_members": (),
+    "lost_update_ids": (),
     "announcement": None,
     "model_round": 0,
     "can_store_model": True,
@@ -96,6 +97,9 @@ class Leader:
             inputs = {site: 100 * ((site, index) in missing_inputs) for site in sites if site != index}
             chunks = {owner: 100 * ((owner, index) in missing_chunks) for owner in owners if owner != index}
             self.set_fields([index], merge=MergeProgress(plan_id, inputs, {}, chunks))
+
+    def report_lost_update(self, site_index, reporter_index):
+        self.set_fields([reporter_index], lost_update_ids=(self.fields[site_index]["update"].update_id,))
 
     def run_tick(self, lag_seconds=0.0):
         self.detector.update_timeouts(self.state, 0.0, lag_seconds, self.now)

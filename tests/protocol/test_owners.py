@@ -7,8 +7,33 @@ import pytest
 
 from swarmledger.ledger.members import Member, MemberSet
 from swarmledger.merge.plan import MergePlan
-from swarmledger.planning.owners import concentrate_weights, find_slow_machines
+from swarmledger.planning.owners import compute_owner_weights, concentrate_weights, find_slow_machines
 from tests.protocol.leader import Leader
+
+
+@pytest.mark.parametrize(
+    ("rates", "owner_count"),
+    [
+        pytest.param(24 * [100] + 40 * [30] + 8 * [10], 24, id="fast third"),
+        pytest.param(15 * [100] + 40 * [30] + 8 * [10], 15, id="fast links that are fewer than a quarter"),
+        pytest.param(9 * [100] + 55 * [45] + 8 * [10], 64, id="too few fast links"),
+        pytest.param(2 * [10_000] + 38 * [100], 40, id="two links carry no whole round"),
+        pytest.param([*range(60, 100), None], 41, id="noisy equal links"),
+    ],
+)
+def test_owners_are_the_links_with_which_the_round_is_shortest(rates, owner_count):
+    members = MemberSet([Member(str(index), index.to_bytes(32), None, b"") for index in range(len(rates))], 96)
+    progresses = (SimpleNamespace(progress=SimpleNamespace(link_bytes_per_second=rate)) for rate in rates)
+    weights = compute_owner_weights(members, members, dict(zip(members.keys, progresses, strict=True)), bool)
+    assert weights == bytes([4] * owner_count).ljust(len(rates), b"\0")
+
+
+def test_owners_are_not_slow_beside_the_members_with_slow_links():
+    leader = Leader(member_count=9)
+    leader.set_fields(range(3), submit_seconds=2.0)
+    leader.set_fields(range(3, 9), submit_seconds=1.0, link_bytes_per_second=30e6)
+    leader.run_tick()
+    assert not find_slow_machines(leader.state, leader.detector.online, 10**9)
 
 
 @pytest.mark.parametrize(

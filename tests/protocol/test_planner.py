@@ -47,12 +47,12 @@ def get_reason(leader, index):
 
 def test_weights_follow_the_link_rates_until_the_first_upload():
     leader = Leader(5)
-    leader.set_fields([3], link_bytes_per_second=30e6)
-    leader.set_fields([4], **SLOW_LINK)
-    assert list(leader.run_until(-90).owner_weights) == [4, 4, 4, 1, 0]
+    leader.set_fields([3], link_bytes_per_second=65e6)
+    leader.set_fields([4], link_bytes_per_second=60e6)
+    assert list(leader.run_until(-90).owner_weights) == [4, 4, 4, 4, 0]
     leader.announce_updates([0])
     leader.set_fields([1], **SLOW_LINK)
-    assert list(leader.run_until(-80).owner_weights) == [4, 4, 4, 1, 0]
+    assert list(leader.run_until(-80).owner_weights) == [4, 4, 4, 4, 0]
 
 
 def test_first_estimates_drop_no_upload():
@@ -202,6 +202,8 @@ def test_update_of_a_failed_site_is_kept_only_if_every_owner_has_it(missing_inpu
     leader.run_until(0)
     leader.report_merge(missing_inputs)
     leader.stopped_indices.add(9)
+    for site_index, owner_index in missing_inputs:
+        leader.report_lost_update(site_index, owner_index)
     assert leader.run_until(6).excluded_owners == ()
     assert (9 in leader.listed_indices) == is_kept
     assert is_kept or get_reason(leader, 9) == ExclusionReason.UPLOAD_INCOMPLETE
@@ -214,7 +216,45 @@ def test_failed_owner_is_replaced_only_if_most_members_lack_its_chunks(waiting_i
     leader.report_merge(missing_chunks={(9, index) for index in waiting_indices})
     leader.stopped_indices.add(9)
     assert leader.run_until(6).excluded_owners == ((9,) if is_redone else ())
-    assert (9 not in leader.listed_indices) == is_redone
+    assert 9 in leader.listed_indices
+
+
+def test_reported_loss_drops_no_update_that_its_site_still_announces():
+    leader = create_sealed_leader()
+    leader.report_lost_update(9, 4)
+    leader.run_until(6)
+    assert leader.listed_indices == ALL
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_predicted_update_of_a_failed_site_is_sealed_unless_a_part_is_lost(is_lost):
+    leader = Leader()
+    leader.announce_updates()
+    assert len(leader.run_until(-90).predicted_updates) == 10
+    leader.stopped_indices.add(9)
+    if is_lost:
+        leader.report_lost_update(9, 4)
+    assert len(leader.run_until(-70).predicted_updates) == 10 - is_lost
+    leader.run_until(0)
+    assert leader.listed_indices == ALL[: 10 - is_lost]
+
+
+def test_list_is_predicted_when_the_median_link_needs_the_remaining_time():
+    leader = Leader()
+    leader.announce_updates(range(9))
+    leader.set_fields(range(4, 10), link_bytes_per_second=UPDATE_BYTES / 40)
+    assert not leader.run_until(-36.25).predicted_updates
+    assert len(leader.run_until(-35.75).predicted_updates) == 9
+
+
+def test_each_further_prediction_waits_twice_as_long():
+    leader = Leader()
+    leader.announce_updates(range(5), link_bytes_per_second=UPDATE_BYTES / 70)
+    leader.run_until(-60)
+    for index, wait_seconds in [(5, 0.25), (6, 0.5), (7, 1), (8, 2)]:
+        leader.announce_updates([index])
+        assert not leader.run_until(leader.now + wait_seconds).predicted_updates
+        assert len(leader.run_until(leader.now + 0.25).predicted_updates) == index + 1
 
 
 def test_connected_member_of_a_dropped_group_is_recorded_as_too_slow():

@@ -15,6 +15,7 @@ from tests.simulator.scenarios import (
     wait_for_more_rounds,
     wait_for_next_leader,
     wait_for_phase,
+    wait_until,
     withhold_merged_chunks,
 )
 
@@ -83,6 +84,54 @@ def test_owner_that_fails_after_its_upload_keeps_its_update_and_the_merge(role, 
 
     settings = {"compression": compression, "max_group_size": 32, "round_interval_seconds": 4.0}
     assert_scenario_passes(run_scenario, member_count, parameter_count=12_000, **settings)
+
+
+@pytest.mark.parametrize(("role", "kind"), [("leader", "kill"), ("leader", "cut"), ("owner", "kill")])
+def test_site_that_fails_between_the_prediction_and_the_seal_keeps_its_update_and_the_merge(role, kind):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_next_leader(study)
+        victim = leader if role == "leader" else study.sites[study.sites.index(leader) - 1]
+        withhold_merged_chunks(victim)
+        await asyncio.sleep(0.1)
+        witness = study.sites[study.sites.index(leader) - 2].peer.data.session
+        await wait_until(study, lambda: witness.gather.is_running, "the predicted merge")
+        await asyncio.sleep(1.5)
+        merge = witness._reducer.merge
+        assert leader.peer.replica.election.directive.predicted_updates
+        inject_fault(study, victim, kind)
+        await wait_for_more_rounds(study, 1, timeout_seconds=12)
+        assert len(get_latest_entry(study).updates) == 16 and witness._reducer.merge is merge
+
+    assert_scenario_passes(run_scenario, 16, parameter_count=12_000, compression="int8", round_interval_seconds=12.0)
+
+
+@pytest.mark.parametrize("role", ["leader", "owner"])
+def test_killed_member_delays_a_round_by_less_than_half_a_second(role):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_next_leader(study)
+        victim = leader if role == "leader" else study.sites[study.sites.index(leader) - 1]
+        withhold_merged_chunks(victim)
+        await wait_for_phase(study, "sealed")
+        inject_fault(study, victim, "kill")
+        await wait_for_more_rounds(study, 1, timeout_seconds=0.5)
+
+    assert_scenario_passes(run_scenario, 9, parameter_count=12_000)
+
+
+def test_member_whose_links_are_reset_keeps_its_update_and_its_chunks():
+    async def run_scenario(study):
+        for site in study.sites:
+            await wait_for_full_round(study)
+            await wait_for_phase(study, "sealed")
+            for connection in [connection for connection in study.fabric.connections if connection.host is site.host]:
+                connection.close()
+            await wait_for_more_rounds(study, 1)
+        counters = study.checker.counters
+        assert (counters["ballots after the first"], counters["reseals"], counters["owner exclusions"]) == (0, 0, 0)
+
+    assert_scenario_passes(run_scenario, 5, parameter_count=12_000)
 
 
 def test_sites_upload_again_only_the_chunks_that_a_failed_owner_had_not_served(monkeypatch):

@@ -57,13 +57,15 @@ def test_catch_up_doubles_its_requests_per_round_trip():
 def test_wrong_chunks_with_matching_digests_are_replaced():
     async def run_scenario(study):
         site = await stop_for_rounds(study, 2, is_wiped=True)
-        faulty_key = next(other.key for other in study.sites if other is not site)
         fetch_chunks = DataClient.fetch_chunks
-        wrong_indices = []
+        sources, wrong_indices = [], []
 
         async def fetch_wrong_chunks(client, source, request):
             chunks = await fetch_chunks(client, source, request)
-            if source != faulty_key or not is_catch_up_request(request):
+            if not is_catch_up_request(request):
+                return chunks
+            sources.append(source)
+            if source != sources[0]:
                 return chunks
             wrong_indices.extend(request.indices)
             zeros = [bytes(len(chunk.data)) for chunk in chunks]

@@ -192,7 +192,7 @@ def test_member_that_has_just_stopped_counts_neither_as_voting_nor_as_a_holder()
         await wait_for_more_rounds(study, 3)
         stopped, site, _ = study.sites
         stopped.stop_process(loses_power=False)
-        await asyncio.sleep(0.6)
+        await asyncio.sleep(0.1)
         assert stopped.key in site.peer.replica.detector.online
         assert describe_members(create_view(site.peer))[0]["voting"] is None
         assert await run_check(study, site)

@@ -503,6 +503,7 @@ class Peer:
             agent=self.trainer.get_agent_report(self.now),
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
+            lost_update_ids=session.lost_update_ids,
             has_mismatch=self.data.kernel_health.has_mismatch,
             has_faulty_kernels=self.data.kernel_health.is_faulty,
             masking_key_offer=self.data.masking_keys.offer,

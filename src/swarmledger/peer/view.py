@@ -14,7 +14,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
-from swarmledger.protocol.deadlines import compute_lead_seconds, is_upload_deferred
+from swarmledger.protocol.deadlines import compute_common_lead_seconds, compute_lead_seconds, is_upload_deferred
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import DataStatus, Directive
 from swarmledger.protocol.proposals import PendingProposals
@@ -235,6 +235,10 @@ def get_training_seconds(peer: Peer) -> float | None:
         data.submit_seconds,
         upload_seconds,
         is_deferred=is_upload_deferred(state),
+    )
+    observations = peer.replica.detector.online.values()
+    lead_seconds = max(
+        lead_seconds, compute_common_lead_seconds(state.settings, data.session.update_bytes, observations)
     )
     return max(0.0, peer.replica.clock.deadline - peer.now - lead_seconds - peer.links.round_trip_seconds)
 

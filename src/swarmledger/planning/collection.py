@@ -26,12 +26,14 @@ class UpdateCollector:
         self, draft: PlanDraft, policy: ListPolicy, table: MemberTable, detector: FailureDetector, last_merge_round: int
     ) -> None:
         self.mergeable: dict[Key, UpdateHeader] = {}
-        """The announced updates that are no outliers, and whose groups have a possible owner."""
+        """The announced and retained updates that are no outliers, and whose groups have a possible owner."""
         self.outlier_inputs: dict[Key, UpdateHeader] = {}
         """A superset of `mergeable`. It keeps a dropped update, whose absence could otherwise admit an outlier."""
         self.outliers: set[Key] = set()
         self.selection = Selection([], [])
         """What the contribution rule accepts of `mergeable`, and why it leaves out the rest."""
+        self._retained: dict[Key, UpdateHeader] = {}
+        """The predicted updates of sites that have failed since, until a member reports that it lacks a part."""
         self._draft = draft
         self._policy = policy
         self._table = table
@@ -99,7 +101,9 @@ class UpdateCollector:
         """An update is summed inside its group, so a group in which nobody can own chunks cannot be merged."""
         get_group_index = self._state.members.get_group_index
         owned_groups = set(map(get_group_index, self._table.candidates))
-        updates = {key: update for key, update in self._table.announced.items() if get_group_index(key) in owned_groups}
+        self._retain_predicted_updates()
+        updates = self._table.announced | self._retained
+        updates = {key: update for key, update in updates.items() if get_group_index(key) in owned_groups}
         self._set_outlier_inputs(self.outlier_inputs | updates)
         self.mergeable = {key: update for key, update in updates.items() if key not in self.outliers}
         self.selection = self._rule.select_updates(self.mergeable.values())
@@ -130,19 +134,22 @@ class UpdateCollector:
         return is_due
 
     def drop_lost_updates(self) -> None:
-        """Keep the updates that their sites still announce, and those that every owner has reported complete."""
+        """Keep the updates of failed sites until one is reported as lost.
+
+        Then all of them leave, because the reports arrive one by one, and each new list repeats the merge.
+        """
         draft = self._draft
-        kept = []
-        for update in draft.plan.updates:
-            key = update.signer
-            index = self._state.members.indices[key]
-            if key in self.mergeable:
-                kept.append(self.mergeable[key])
-            elif key not in self._table.announced and key not in self.outliers:
-                if index in draft.delivered_indices and self._policy.can_merge_without_site(key, self._table):
-                    kept.append(update)
-                else:
-                    draft.record_drop(index, ExclusionReason.UPLOAD_INCOMPLETE)
+        table = self._table
+        updates = [update for update in draft.plan.updates if update.signer not in self.outliers]
+        failed_updates = [update for update in updates if update.signer not in table.announced]
+        live_keys = self.mergeable.keys() & table.announced.keys()
+        kept = [self.mergeable[update.signer] for update in updates if update.signer in live_keys]
+        if any(map(self._is_update_lost, failed_updates)):
+            self._retained = {}
+            for update in failed_updates:
+                draft.record_drop(self._state.members.indices[update.signer], ExclusionReason.UPLOAD_INCOMPLETE)
+        else:
+            kept += failed_updates
         if self._can_merge(len(self._rule.select_updates(kept).updates)):
             self._seal_updates(kept)
         else:
@@ -168,6 +175,22 @@ class UpdateCollector:
         self._draft.refuse_narrow_updates()
         self._table.refuse_narrow_updates(self._draft.now)
         self.select_mergeable_updates()
+
+    def _is_update_lost(self, update: UpdateHeader) -> bool:
+        """A group without an owner has nobody who would report the loss."""
+        has_owner = self._state.members.get_group_index(update.signer) in self._draft.owners.group_counts
+        is_reported = update.update_id in self._table.lost_update_ids
+        return is_reported or not has_owner or not self._policy.can_merge_without_site(update.signer, self._table)
+
+    def _retain_predicted_updates(self) -> None:
+        """Leaving out an update would change every merged chunk, and repeat the gather."""
+        if self._table.departed and not self._state.settings.secure_aggregation:
+            update_ids = {item.update_id for item in self._draft.plan.predicted_updates}
+            update_ids |= {item.update_id for item in self._retained.values()}
+            update_ids -= self._table.lost_update_ids
+            self._retained = {key: item for key, item in self._table.departed.items() if item.update_id in update_ids}
+        else:
+            self._retained = {}
 
     def _set_outlier_inputs(self, updates: dict[Key, UpdateHeader]) -> None:
         self.outlier_inputs = updates

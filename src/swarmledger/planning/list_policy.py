@@ -38,7 +38,7 @@ class ListPolicy(Protocol):
         """Return whether the ledger must now fix the sealed list, before the merge can continue."""
 
     def can_merge_without_site(self, key: Key, table: MemberTable) -> bool:
-        """Return whether a delivered update can be merged although its site has failed."""
+        """Return whether a complete update can be merged although its site has failed."""
 
     def assess_recovery(self, draft: PlanDraft, table: MemberTable, *, has_progressed: bool) -> Recovery:
         """Call once per review of a merge. `has_progressed` says that a chunk was processed since the last call."""

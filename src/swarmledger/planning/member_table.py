@@ -22,6 +22,10 @@ class MemberTable:
     def __init__(self, state: StudyState, detector: FailureDetector, departures: Container[Key]) -> None:
         self.announced: dict[Key, UpdateHeader] = {}
         self.announced_at: dict[Key, float] = {}
+        self.departed: dict[Key, UpdateHeader] = {}
+        """The last announced updates of the members that are offline."""
+        self.lost_update_ids: set[bytes] = set()
+        """The listed updates of which an online member has reported that it cannot get a part."""
         self.results: dict[Key, MergeResult] = {}
         self.candidates: set[Key] = set()
         """The members that can own chunks."""
@@ -53,6 +57,7 @@ class MemberTable:
         self.refuses_narrow_updates = False
         """If set, a site with a narrow update counts as submitting until it has replaced that."""
         self._serving_reports: dict[int, tuple[int, ...]] = {}
+        self._loss_reports: dict[Key, tuple[bytes, ...]] = {}
         self._state = state
         self._detector = detector
         self._departures = departures
@@ -60,7 +65,7 @@ class MemberTable:
         self._validity: dict[bytes, bool] = {}
 
     def record_changes(self, now: float) -> bool:
-        """Return whether an update or a candidate has appeared or disappeared."""
+        """Return whether an update or a candidate has appeared or disappeared, or an update is reported as lost."""
         keys, self._version = self._detector.list_changed_keys(self._version), self._detector.version
         keys += sorted(self._update_degraded_members(keys).difference(keys))
         key_sets = self.candidates, self.storing, self.expected, self.training, self.submitting, self.recovering
@@ -76,8 +81,12 @@ class MemberTable:
             self.announced.pop(key, None)
             self.results.pop(key, None)
             previous_announcement = self.streaming.pop(key, None)
+            is_changed |= self._record_losses(key, observation.status.lost_update_ids if observation else ())
             if observation is not None:
+                self.departed.pop(key, None)
                 self._record_status(key, observation.status)
+            elif update := previous[0] or self._find_suspected_update(key):
+                self.departed[key] = update
             self.streaming_version += self.streaming.get(key) != previous_announcement
             if self.announced.get(key) != previous[0]:
                 self.announced_at[key] = now
@@ -86,7 +95,32 @@ class MemberTable:
 
     def refuse_narrow_updates(self, now: float) -> None:
         self.refuses_narrow_updates, self._version = True, 0
+        self.departed = {key: update for key, update in self.departed.items() if not update.code_bits}
         self.record_changes(now)
+
+    def _record_losses(self, key: Key, update_ids: tuple[bytes, ...]) -> bool:
+        """Return whether the report concerns a site that has failed. A slow heartbeat causes the others."""
+        if self._loss_reports.get(key, ()) == update_ids:
+            return False
+        self._loss_reports[key] = update_ids
+        self.lost_update_ids = {update_id for report in self._loss_reports.values() for update_id in report}
+        return bool(set(update_ids).difference(update.update_id for update in self.announced.values()))
+
+    def _find_suspected_update(self, key: Key) -> UpdateHeader | None:
+        """A successor's table starts when the previous leader is already suspected."""
+        observation = self._detector.observations.get(key)
+        return self._find_valid_update(key, observation.status) if observation and key in self._state.members else None
+
+    def _find_valid_update(self, key: Key, status: Status) -> UpdateHeader | None:
+        update = status.update if status.committed_round == self._state.round else None
+        return (
+            update
+            if update and update.signer == key and not self._is_refused(update) and self._is_valid(update)
+            else None
+        )
+
+    def _is_refused(self, update: UpdateHeader | None) -> bool:
+        return bool(update and update.code_bits and self.refuses_narrow_updates)
 
     def _update_degraded_members(self, changed_keys: list[Key]) -> set[Key]:
         """Return the members that have joined or left `degraded`."""
@@ -112,9 +146,8 @@ class MemberTable:
         if status.has_had_trainer:
             self.started.add(key)
         is_current = status.committed_round == self._state.round
-        update = status.update if is_current else None
-        is_refused = bool(update and update.code_bits and self.refuses_narrow_updates)
-        if update and update.signer == key and not is_refused and self._is_valid(update):
+        is_refused = is_current and self._is_refused(status.update)
+        if update := self._find_valid_update(key, status):
             self.announced[key] = update
         if is_current and status.merge_result:
             self.results[key] = status.merge_result

@@ -4,7 +4,7 @@ import collections
 import heapq
 import math
 import statistics
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Mapping
 
 from swarmledger import tuning
 from swarmledger.ledger.members import MemberSet
@@ -26,19 +26,26 @@ def compute_owner_weights(
     online: Mapping[Key, Observation],
     has_address: Callable[[Key], bool],
 ) -> bytes:
-    """Return one weight per member, from its link rate. At least `MIN_OWNER_FRACTION` get the full weight."""
+    """Give equal shares to each group's members with fast links."""
     weights = bytearray(len(members))
-    for group_index in range(members.group_count):
-        keys = [key for key in members.get_group(group_index) if key in candidate_keys]
+    for group in map(members.get_group, range(members.group_count)):
+        keys = [key for key in group if key in candidate_keys]
         keys = [key for key in keys if has_address(key)] or keys
-        rates = {key: rate for key in keys if (rate := online[key].progress.link_bytes_per_second)}
-        reference_index = int(tuning.MIN_OWNER_FRACTION * len(rates))
-        reference_rate = sorted(rates.values(), reverse=True)[reference_index] if rates else 1.0
-        for key in keys:
-            ratio = rates.get(key, reference_rate) / reference_rate
-            weight = FULL_OWNER_WEIGHT if ratio >= tuning.FULL_WEIGHT_RATE_RATIO else 1
-            weights[members.indices[key]] = weight if ratio >= tuning.MIN_WEIGHT_RATE_RATIO else 0
+        for key in _select_fast_links(keys, online, len(group)):
+            weights[members.indices[key]] = FULL_OWNER_WEIGHT
     return bytes(weights)
+
+
+def _select_fast_links(keys: Collection[Key], online: Mapping[Key, Observation], site_count: int) -> list[Key]:
+    """Return the owners with which the slowest one finishes first, and the members whose rates are similar or unknown.
+
+    One of k owners sends and receives 1 + (`site_count` - 2) / k updates.
+    """
+    rates = {key: rate for key in keys if (rate := online[key].progress.link_bytes_per_second)}
+    ranked_rates = list(enumerate(sorted(rates.values(), reverse=True), start=1))
+    options = ranked_rates[int(tuning.MIN_OWNER_FRACTION / 2 * len(rates)) :]
+    _, slowest_rate = min(options, key=lambda item: (1 + (site_count - 2) / item[0]) / item[1], default=(0, 0.0))
+    return [key for key in keys if rates.get(key, math.inf) >= tuning.MIN_OWNER_RATE_RATIO * slowest_rate]
 
 
 def concentrate_weights(
@@ -76,13 +83,16 @@ def concentrate_weights(
 def find_slow_machines(state: StudyState, online: Mapping[Key, Observation], update_bytes: int) -> set[Key]:
     """Return the members whose last submission took unusually long, at most `MAX_SLOW_MACHINE_FRACTION` of them.
 
+    Only those with fast links are compared, because the others own no chunks, which shortens their submissions.
+
     Every round waits for the slowest submission, and an owner's work would double it. Without that work a member's
     submission is shorter, so a member that owns no chunks must be nearly as fast as the median to get some again.
 
     A secure round also waits for every upload, so a submission that is shorter than its upload delays nothing.
     """
     members = state.members
-    progresses = {key: seen.progress for key, seen in online.items() if key in members}
+    keys = _select_fast_links([key for key in online if key in members], online, len(members))
+    progresses = {key: online[key].progress for key in keys}
     seconds = {key: item.submit_seconds for key, item in progresses.items() if item.link_bytes_per_second}
     # With several groups, a moved chunk's partial sums need a relay. That pays only if the seal awaits the submission.
     if not seconds or (members.group_count > 1 and not state.settings.close_early):

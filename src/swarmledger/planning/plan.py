@@ -10,7 +10,6 @@ from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader, 
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.state import StudyState
 from swarmledger.planning.owners import Owners
-from swarmledger.protocol.input_backups import has_input_backups
 from swarmledger.protocol.messages import ModelId, PredictedUpdate, compute_attempt_id, compute_plan_id
 
 logger = logging.getLogger(__name__)
@@ -78,8 +77,6 @@ class PlanDraft:
         self.rescaled_at = -math.inf
         self.progressed_at = -math.inf
         """When the list or the scale last changed, or a member last processed a chunk."""
-        self.delivered_indices: set[int] = set()
-        """The sites of whose updates every present owner holds its chunks."""
         self.is_leader_delayed = False
         """Whether the leader's own link is slow, and may be the cause of any lag that it observes."""
         self.lagging_since: dict[int, float] = {}
@@ -134,16 +131,13 @@ class PlanDraft:
 
     def restart_transfers(self) -> None:
         self.planned_at = self.now
-        self.delivered_indices = set()
         self.lagging_since = {}
 
     def set_owners(self, owners: Owners) -> None:
         if (owners.weights, owners.excluded) != (self.owners.weights, self.owners.excluded):
-            delivered_indices = self._find_delivered_sites(owners)
             self.owners = owners
             self.plan = self.plan._replace(owner_weights=owners.weights, excluded_owners=owners.excluded)
             self.restart_transfers()
-            self.delivered_indices = delivered_indices
 
     def set_scale(self, scale: bytes) -> None:
         """Make every site encode and upload its update again."""
@@ -190,19 +184,6 @@ class PlanDraft:
 
     def request_resignation(self, reason: str) -> None:
         self.plan = self.plan._replace(resignation_reason=reason)
-
-    def _find_delivered_sites(self, owners: Owners) -> set[int]:
-        """Return those of `delivered_indices` of which the new `owners` need no further chunk."""
-        previous = self.owners
-        group_count = self.state.members.group_count
-        if owners.weights != previous.weights or owners.excluded[: len(previous.excluded)] != previous.excluded:
-            return set()
-        indices = self.delivered_indices
-        for excluded in owners.excluded[len(previous.excluded) :]:
-            group = excluded % group_count
-            kept_index = excluded if has_input_backups(self.state.settings, previous.group_counts[group]) else None
-            indices = {index for index in indices if index % group_count != group or index == kept_index}
-        return indices
 
     def _set_list(self, phase: Phase, updates: tuple[UpdateHeader, ...], scale: bytes) -> None:
         self.phase = phase

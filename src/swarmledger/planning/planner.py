@@ -32,6 +32,7 @@ from swarmledger.planning.prediction import ListPredictor
 from swarmledger.planning.results import find_agreed_model
 from swarmledger.planning.slow_members import SlowMemberHandler
 from swarmledger.planning.stalls import StallMonitor
+from swarmledger.protocol.deadlines import compute_common_lead_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import Directive, TrainerState
 
@@ -73,6 +74,7 @@ class Planner:
         self._frozen_until = -math.inf
         """Until then the list stays as it is."""
         self._reviewed_candidate_count = 0
+        self._common_lead_seconds = 0.0
         self._first_failure_at = math.inf
         """When the first member failed that no review has seen."""
 
@@ -110,6 +112,8 @@ class Planner:
         if directive.updates and (now >= deadline or self._state.settings.close_early):
             self._table.record_changes(now)
             self._collector.adopt_directive(directive)
+        elif not self._state.settings.secure_aggregation:
+            draft.predict_updates(directive.predicted_updates, directive.max_predicted_distance)
 
     def adopt_extension(self, awaited_keys: tuple[Key, ...], extended_at: float) -> None:
         self._collector.adopt_extension(awaited_keys, extended_at)
@@ -139,7 +143,7 @@ class Planner:
         if self.phase is Phase.COLLECTING and not is_frozen and self._collector.collect_updates():
             self._slow_members.review_seal()
         if self.phase is Phase.COLLECTING and self._state.is_training:
-            self._predictor.update_prediction(self._detector.tick_seconds)
+            self._predictor.update_prediction(self._common_lead_seconds, self._detector.tick_seconds)
         self._report_stall()
         draft.propose_masked_list(self._build_masked_list())
         return self.plan
@@ -209,6 +213,9 @@ class Planner:
             self._collector.select_mergeable_updates()
         self._stalls.check_own_link()
         if self.phase is Phase.COLLECTING:
+            self._common_lead_seconds = compute_common_lead_seconds(
+                self._state.settings, self._policy.update_bytes, self._detector.online.values()
+            )
             self._slow_members.review_collection()
             self._widths.review_collection()
             return

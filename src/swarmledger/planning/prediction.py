@@ -3,7 +3,7 @@
 | The list is predicted when | The merge then overlaps |
 |---|---|
 | Every site that trains has announced an update | The slowest submission, and the time until the deadline |
-| The sites' margin before the deadline has begun | The wait for the stragglers |
+| Every punctual site has begun to submit | The uploads, and the wait for the stragglers |
 
 A predicted merge reveals no sum that the contribution rule would refuse. Its *known* updates satisfy the rule by
 themselves, and the owners add no part of an unsigned one that would make those negligible. An update is known once it
@@ -26,10 +26,12 @@ from swarmledger.planning.plan import PlanDraft
 from swarmledger.protocol.deadlines import get_margin_seconds
 from swarmledger.protocol.messages import PredictedUpdate
 
-# A wrong prediction costs every member up to one gather.
-_MAX_PREDICTION_COUNT = 2
-# Before the margin. The members keep the masked sums of a wrong prediction, because a successor may still decide it.
+# The members keep the masked sums of a wrong prediction, because a successor may still decide it.
+_MAX_MASKED_PREDICTION_COUNT = 2
+# Before the margin.
 _MAX_EARLY_MASKED_PREDICTION_COUNT = 1
+# A punctual site has announced its update when this part of the common lead time remains.
+_PUNCTUAL_LEAD_FRACTION = 0.9
 
 
 class ListPredictor:
@@ -48,12 +50,17 @@ class ListPredictor:
         self._known_updates: list[UpdateHeader] = []
         self._streaming_version = -1
 
-    def update_prediction(self, settle_seconds: float) -> None:
-        """Call while the round collects. A second prediction waits until the list was the same for `settle_seconds`."""
+    def update_prediction(self, common_lead_seconds: float, settle_seconds: float) -> None:
+        """Call while the round collects.
+
+        A wrong prediction costs traffic and processor time, but the next merge starts no later than it would without.
+        So the second one waits until the list was the same for `settle_seconds`, and each further one twice as long.
+        """
         draft = self._draft
         table = self._table
         selection = self._collector.selection
-        is_in_margin = draft.now >= draft.deadline - get_margin_seconds(self._state.settings)
+        margin_seconds = max(get_margin_seconds(self._state.settings), _PUNCTUAL_LEAD_FRACTION * common_lead_seconds)
+        is_in_margin = draft.now >= draft.deadline - margin_seconds
         is_masked = self._state.settings.secure_aggregation
         if (is_masked and not draft.plan.scale) or not (is_in_margin or table.streaming.keys() >= table.training):
             return
@@ -65,10 +72,10 @@ class ListPredictor:
                 self._expected_updates = updates
                 self._changed_at = draft.now
                 draft.predict_updates((), 0.0)
-        is_settled = not self._prediction_count or draft.now >= self._changed_at + settle_seconds
+        is_settled = draft.now >= self._changed_at + 2**self._prediction_count // 2 * settle_seconds
         is_new = bool(self._expected_updates) and not draft.plan.predicted_updates
-        max_count = _MAX_EARLY_MASKED_PREDICTION_COUNT if is_masked and not is_in_margin else _MAX_PREDICTION_COUNT
-        if is_new and is_settled and self._prediction_count < max_count:
+        max_masked_count = _MAX_MASKED_PREDICTION_COUNT if is_in_margin else _MAX_EARLY_MASKED_PREDICTION_COUNT
+        if is_new and is_settled and not (is_masked and self._prediction_count >= max_masked_count):
             self._prediction_count += 1
             draft.predict_updates(self._expected_updates, self._compute_max_distance(self._known_updates))
 

@@ -104,9 +104,6 @@ class SlowMemberHandler:
         plan_id = draft.plan_id
         merges = {i: item.merge for i, item in progresses.items() if item.merge and item.merge.plan_id == plan_id}
         reports = list(merges.values()) if 2 * len(merges) > len(progresses) else []
-        if reports and all(index in merges or index not in progresses for index in owners.indices):
-            missing_indices = {index for report in reports for index, percent in report.inputs.items() if percent}
-            draft.delivered_indices = set(range(len(self._members))) - missing_indices
         self._replace_failed_owners([update.signer for update in sealed], reports)
         if draft.phase is Phase.SEALED:
             self._collector.drop_lost_updates()

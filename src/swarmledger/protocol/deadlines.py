@@ -1,11 +1,17 @@
 """The margin before a round's deadline, and the grace period after it."""
 
+import statistics
+from collections.abc import Iterable
+
 from swarmledger import tuning
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.state import StudyState
+from swarmledger.protocol.failure_detector import Observation
 
 _MARGIN_INTERVALS = 1 / 20
 _MAX_MARGIN_SECONDS = 2.0
+# A wrong rate, or a majority that cannot keep up, takes no more than this part of the others' training time.
+_MAX_COMMON_LEAD_INTERVALS = 1 / 8
 
 
 def get_margin_seconds(settings: StudySettings) -> float:
@@ -20,6 +26,22 @@ def is_upload_deferred(state: StudyState) -> bool:
     """
     settings = state.settings
     return settings.secure_aggregation and (state.previous_masked_list is None or settings.merge == "clipped_mean")
+
+
+def compute_common_lead_seconds(
+    settings: StudySettings, update_bytes: int, observations: Iterable[Observation]
+) -> float:
+    """Return how long before the deadline even the fastest site submits: one download of the median member.
+
+    The commit needs a majority's downloads, which cannot start before the last update does. A faster site that trained
+    until its own upload was due would wait that much longer afterwards, and so would every other site. A secure round
+    downloads nothing before its deadline. See journal/slow-majority.md.
+    """
+    rates = [rate for seen in observations if (rate := seen.progress.link_bytes_per_second)]
+    if settings.secure_aggregation or not rates:
+        return 0.0
+    max_seconds = _MAX_COMMON_LEAD_INTERVALS * settings.round_interval_seconds
+    return min(update_bytes / statistics.median_low(rates), max_seconds)
 
 
 def compute_lead_seconds(

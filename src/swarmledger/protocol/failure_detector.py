@@ -6,7 +6,7 @@ A peer is offline while one of these holds:
 |---|---|---|
 | Expired | No heartbeat and no route, or a closed link that stays closed | The failure timeout, or a third of it |
 | Silent | No byte arrives from it at most of its group | Two heartbeats, or 2 s while a round closes (`pings.py`) |
-| Disconnected | With several groups: most of its group reports a closed link to it | About one tick |
+| Disconnected | Most of its group reports a closed link to it | About one tick |
 | Late | Its heartbeats arrive, but queue up on a link that cannot carry them | Three failure timeouts |
 | Stalled | Its disk completes no write (`peer/disk_watchdog.py`), and most disks are far faster | The failure timeout |
 
@@ -90,7 +90,7 @@ class FailureDetector:
         self.silent_members: tuple[int, ...] = ()
         """The member indices that this peer reports: its silent neighbors, and a silent or delayed leader."""
         self.disconnected_members: tuple[int, ...] = ()
-        """With several groups, the members of this peer's group whose links have closed. The leader has few links."""
+        """The members of this peer's group whose links have closed."""
         self.leader_failure: LeaderFailure | None = None
         """With several groups, set while this peer suspects the leader. Most members have no link to it."""
         self.pings = PingMonitor()
@@ -373,9 +373,9 @@ class FailureDetector:
 
     def _update_disconnected_members(self, members: MemberSet, links: Collection[Key], now: float) -> None:
         """A member first gets the time to reconnect. Its next heartbeat, over any route, ends the report."""
-        reconnect_seconds = self.tick_seconds / 2 + 4 * self.round_trip_seconds + tuning.MIN_REDIAL_SECONDS
+        reconnect_seconds = _MIN_REVIEW_GAP_TICKS * self.tick_seconds + tuning.MIN_REDIAL_SECONDS + self._slack_seconds
         indices = []
-        for key in members.get_group(members.get_group_index(self.key)) if members.group_count > 1 else ():
+        for key in members.get_group(members.get_group_index(self.key)):
             if key not in links and (sender := self._senders.get(key)) and sender.link_closed_at < math.inf:
                 if now < (report_at := sender.link_closed_at + reconnect_seconds):
                     self._schedule_silence_review(report_at)

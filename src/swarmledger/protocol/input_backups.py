@@ -7,6 +7,6 @@ from swarmledger import tuning
 from swarmledger.ledger.settings import StudySettings
 
 
-def has_input_backups(settings: StudySettings, group_owner_count: int) -> bool:
+def has_input_backups(settings: StudySettings, group_size: int) -> bool:
     """A secure round gathers nothing before its list is fixed, and from then on it has copies of the sums."""
-    return group_owner_count >= tuning.MIN_INPUT_BACKUP_OWNER_COUNT and not settings.secure_aggregation
+    return group_size >= tuning.MIN_INPUT_BACKUP_GROUP_SIZE and not settings.secure_aggregation

@@ -146,6 +146,8 @@ class DataStatus(Record, frozen=True):
     file_prefixes: tuple[bytes, ...] = ()
     """The shared files that the ledger names and the peer holds. See `archive/file_replication.py`."""
     agent: AgentReport | None = None
+    lost_update_ids: tuple[bytes, ...] = ()
+    """See `RoundSession.lost_update_ids`."""
 
     @property
     def is_trainer_queued(self) -> bool:

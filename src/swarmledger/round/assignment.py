@@ -32,8 +32,9 @@ class Assignment:
         """Return the chunks of each site's update that the member pulls in case that site fails as an owner."""
         members = self._members
         index = members.indices[self._key]
-        owner_count = sum((owner - index) % members.group_count == 0 for owner in self._plan.active_owners)
-        inherited = self._plan.list_inherited_chunks(index) if has_input_backups(settings, owner_count) else {}
+        excluded_count = sum((owner - index) % members.group_count == 0 for owner in self.plan_inputs[1])
+        group_size = len(members) // members.group_count - excluded_count
+        inherited = self._plan.list_inherited_chunks(index) if has_input_backups(settings, group_size) else {}
         return {members.keys[owner]: indices for owner, indices in inherited.items()}
 
     def get_owners(self, group_index: int, indices: list[int] | None = None) -> dict[int, Key]:

@@ -27,8 +27,8 @@ class Reducer(Protocol):
     def refresh_sources(self) -> bool:
         """Return whether `fetch_specs` or the input chunks may have changed under the same assignment."""
 
-    def list_input_chunks(self, *, is_sealed: bool) -> list[int]:
-        """Return the chunks to pull of each update."""
+    def list_input_chunks(self) -> list[int]:
+        """Return the chunks to pull of each listed update."""
 
     async def reduce_chunks(self, base: StoredModel) -> None:
         """Run until cancelled, because the assignment may change."""
@@ -55,8 +55,8 @@ class PlainReducer:
     def refresh_sources(self) -> bool:
         return False
 
-    def list_input_chunks(self, *, is_sealed: bool) -> list[int]:
-        return self.merge.list_unmerged_chunks() if is_sealed else self.merge.summed_chunks
+    def list_input_chunks(self) -> list[int]:
+        return self.merge.list_unmerged_chunks()
 
     async def reduce_chunks(self, base: StoredModel) -> None:
         updates = [self._inputs.get_chunks(update_id) for update_id in self._update_ids]

@@ -51,6 +51,8 @@ class RoundSession:
         """Step 1, submit."""
         self.gather = Gather(state, services)
         """Step 5, gather."""
+        self.lost_update_ids: tuple[bytes, ...] = ()
+        """The listed updates that their sites no longer announce, and of which this peer lacks a needed part."""
         self._state = state
         self._aggregation = aggregation
         self._inputs = inputs
@@ -161,6 +163,7 @@ class RoundSession:
         self._reduce_chunks()
         self._prepare_buffers(assignment)
         self._aggregation.advance_round(announcements)
+        self.lost_update_ids = self._list_lost_updates(announcements)
 
     def _assign_owners(self, directive: Directive | None) -> Assignment:
         plan = (directive.owner_weights, directive.excluded_owners) if directive else (self._state.owner_weights, ())
@@ -177,25 +180,41 @@ class RoundSession:
     def _scatter_updates(self, announcements: Announcements, assignment: Assignment) -> None:
         """Step 2, scatter: pull the owned chunks of every announced update, and after the seal of every listed one."""
         reducer = self._reducer
-        update_ids = {update.signer: update.update_id for update in reducer.merge.group_updates} if reducer else {}
-        update_ids |= {key: item.update_id for key, item in announcements.items() if item}
+        listed_ids = {update.signer: update.update_id for update in reducer.merge.group_updates} if reducer else {}
+        update_ids = listed_ids | {key: item.update_id for key, item in announcements.items() if item}
         has_new_sources = reducer is not None and reducer.refresh_sources()
         if update_ids == self._scattered_ids and not has_new_sources:
             self._inputs.set_fetch_specs(self._inputs.fetch_specs)
             return
         self._scattered_ids = update_ids
-        indices = reducer.list_input_chunks(is_sealed=not announcements) if reducer else assignment.owned_chunks
+        listed_indices = reducer.list_input_chunks() if reducer else []
         chunk_bytes = self.update_bytes / self._chunk_count
         fetch_specs = {}
         for site, update_id in update_ids.items():
             if site != self._key:
                 object_id = self._aggregation.get_object_id(update_id)
                 chunks = self._inputs.get_chunks(object_id)
+                indices = listed_indices if listed_ids.get(site) == update_id else assignment.owned_chunks
                 sources = dict.fromkeys([*indices, *self._input_backups.get(site, ())], site)
                 fetch_specs[object_id] = FetchSpec(Priority.UPDATES, chunks, sources, chunk_bytes)
         if reducer is not None:
             fetch_specs.update(reducer.fetch_specs)
         self._inputs.set_fetch_specs(fetch_specs)
+
+    def _list_lost_updates(self, announcements: Announcements) -> tuple[bytes, ...]:
+        if (reducer := self._reducer) is None:
+            return ()
+        announced_ids = {item.update_id for item in announcements.values() if item}
+        if not (updates := [item for item in reducer.merge.group_updates if item.update_id not in announced_ids]):
+            return ()
+        indices = reducer.list_input_chunks()
+        incomplete_sites = self._aggregation.list_incomplete_sites()
+        return tuple(
+            update.update_id
+            for update in updates
+            if update.signer in incomplete_sites
+            or not self._inputs.get_chunks(self._aggregation.get_object_id(update.update_id)).has_chunks(indices)
+        )
 
     def _seal_updates(self, updates: tuple[UpdateHeader, ...], assignment: Assignment, max_distance: float) -> None:
         """Step 3, seal: another list is another merge, which reuses the inputs and partial sums that it shares."""

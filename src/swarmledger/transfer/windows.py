@@ -1,5 +1,7 @@
 """How many bytes the scheduler may have in flight. No I/O."""
 
+import math
+
 from swarmledger import tuning
 from swarmledger.merge.layout import ModelLayout
 
@@ -10,7 +12,8 @@ def compute_window_bytes(layout: ModelLayout, download_rate: float | None, round
         byte_count = min(layout.data_size, tuning.MAX_WINDOW_BYTES) / 8
     else:
         byte_count = tuning.WINDOW_GAIN * download_rate * (round_trip_seconds + tuning.QUEUE_SECONDS)
-    return min(max(byte_count, tuning.MIN_WINDOW_BYTES, 3 * layout.chunk_size), tuning.MAX_WINDOW_BYTES)
+    min_bytes = min(tuning.MIN_WINDOW_BYTES, tuning.ROUTER_QUEUE_SECONDS * (download_rate or math.inf))
+    return min(max(byte_count, min_bytes, 3 * max(layout.chunk_size, tuning.SLICE_BYTES)), tuning.MAX_WINDOW_BYTES)
 
 
 def compute_loopback_window_bytes(layout: ModelLayout) -> float:

@@ -111,7 +111,7 @@ class MaskedReducer:
         self.fetch_specs = self.merge.fetch_specs | self._create_sum_specs(sources)
         return True
 
-    def list_input_chunks(self, *, is_sealed: bool) -> list[int]:
+    def list_input_chunks(self) -> list[int]:
         return self._added_chunks
 
     async def reduce_chunks(self, base: StoredModel) -> None:
