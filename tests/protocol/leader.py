@@ -111,6 +111,7 @@ class Leader:
                     counter=fields["processed_chunk_count"],
                     sent_at=self.now - self.delays.get(index, 0),
                     link_delay_seconds=fields["link_delay_seconds"],
+                    is_idle=False,
                 )
                 status = SimpleNamespace(**{name: fields[name] for name in STATUS})
                 progress = SimpleNamespace(**{name: fields[name] for name in PROGRESS})
