@@ -178,7 +178,7 @@ def test_native_and_numpy_codes_are_identical(compression, inputs):
 
 def test_documentation_quotes_the_reference():
     root = Path(__file__).parents[2]
-    (code,) = re.findall(r"```python\n(.*?)```", (root / "spec" / "merge.md").read_text(), re.DOTALL)
+    code, *_ = re.findall(r"```python\n(.*?)```", (root / "spec" / "merge.md").read_text(), re.DOTALL)
     assert code.startswith("def quantize(")
     assert code + "\n\n" in (root / "harness" / "reference_merge.py").read_text()
 

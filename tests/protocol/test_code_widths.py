@@ -5,12 +5,12 @@ import random
 import pytest
 
 from swarmledger.ledger.narrow_updates import compute_variance_ratio
-from swarmledger.planning.code_widths import PLANNED_VARIANCE_RATIO, SiteUpload, allocate_code_bits
+from swarmledger.planning.code_widths import PLANNED_VARIANCE_RATIO, allocate_code_bits
 from swarmledger.protocol.messages import UploadProfile
 
 
 def create_upload(seconds, lead_seconds=0.0, bytes_per_code_bit=1000):
-    return SiteUpload(UploadProfile(8000, bytes_per_code_bit, lead_seconds), 8000 / seconds)
+    return UploadProfile(8000, bytes_per_code_bit, lead_seconds, 8000 / seconds, 8000 / seconds)
 
 
 FAST_UPLOADS = {f"fast-{index}": create_upload(0.4) for index in range(5)}

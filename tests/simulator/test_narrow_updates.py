@@ -3,12 +3,14 @@
 The simulator's checker reproduces every model from its entry.
 """
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
 from simulator.reference import train_model
 from simulator.trainer import Trainer
-from swarmledger.transfer.bandwidth import BandwidthEstimator
+from swarmledger.round.own_update import OwnUpdate
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
@@ -40,12 +42,15 @@ class UnevenStudy:
             step = tensors["weights"] - base["weights"]
             return tensors | {"weights": base["weights"] + step / step.std()}, self.sample_counts[trainer._site.key]
 
-        def get_link_rate(_):
-            return SLOW_BYTES_PER_SECOND * (1 if study.get_current_site() in self.slow_sites else 100)
+        def describe_upload(own_update):
+            rate = SLOW_BYTES_PER_SECOND * (1 if study.get_current_site() in self.slow_sites else 100)
+            with mock.patch.multiple(own_update._services.bandwidth, upload_rate=rate, _capacity=rate):
+                return describe_measured_upload(own_update)
 
         monkeypatch.setattr(Trainer, "_train_update", train_update)
         monkeypatch.setattr(Trainer, "_draw_training_seconds", lambda trainer: self.training_seconds[trainer._site.key])
-        monkeypatch.setattr(BandwidthEstimator, "link_rate", property(get_link_rate))
+        describe_measured_upload = OwnUpdate.describe_upload
+        monkeypatch.setattr(OwnUpdate, "describe_upload", describe_upload)
         for site in self.slow_sites:
             study.fabric.set_bandwidth(site.host, SLOW_BYTES_PER_SECOND)
 
@@ -167,6 +172,26 @@ def test_narrow_updates_are_replaced_if_the_dominant_site_fails_after_the_seal(m
         sites.assert_slow_sites_sent_8_bits()
 
     run_uneven_study(monkeypatch, run_scenario, max_group_size=max_group_size)
+
+
+def test_refused_update_of_a_failed_site_does_not_block_the_round(monkeypatch):
+    async def run_scenario(study, sites):
+        await sites.wait_for_narrow_round()
+        failed_site, other_site = sites.slow_sites
+        sites.sample_counts[failed_site.key] = 10_000
+        sites.training_seconds[sites.dominant_site.key] = 8.0
+        await sites.wait_for_narrow_headers()
+        await wait_until(
+            study, lambda: not failed_site.peer.data.session.own_update.upload_remaining_fraction, "upload"
+        )
+        failed_site.peer.data.session.own_update.apply_directive = lambda _: None
+        await wait_until(study, lambda: not other_site.peer.data.session.own_update.header.code_bits, "the refusal")
+        failed_site.stop_process(loses_power=False)
+        await wait_for_more_rounds(study, 1, INTERVAL_SECONDS / 2)
+        assert len(get_latest_entry(study).updates) == MEMBER_COUNT - 1
+        sites.assert_error_is_small()
+
+    run_uneven_study(monkeypatch, run_scenario)
 
 
 def test_successor_keeps_the_narrow_updates_of_a_failed_leader(monkeypatch):

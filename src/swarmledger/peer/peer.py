@@ -529,7 +529,7 @@ class Peer:
             processed_chunk_count=data.processed_chunk_count,
             catch_up_seconds_left=data.catch_up.estimate_remaining_seconds(),
             link_bytes_per_second=data.bandwidth.link_rate,
-            upload_profile=data.upload_profile if data.bandwidth.link_rate else None,
+            upload_profile=data.upload_profile,
             missing_rounds=self.model_replicas.missing_rounds,
             replica_count=self.model_replicas.count,
             merge=data.session.describe_progress(),

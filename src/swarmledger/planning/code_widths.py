@@ -8,7 +8,6 @@ import bisect
 import math
 import statistics
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
 
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.narrow_updates import (
@@ -33,16 +32,12 @@ _MIN_TIME_RATIO = 1.25
 _MIN_GAIN_SECONDS = 0.25
 
 
-class SiteUpload(NamedTuple):
-    profile: UploadProfile
-    link_bytes_per_second: float
-
-    def estimate_seconds(self, code_bits: int = FULL_CODE_BITS) -> float:
-        saved_bytes = (FULL_CODE_BITS - code_bits) * self.profile.bytes_per_code_bit
-        return (self.profile.update_bytes - saved_bytes) / self.link_bytes_per_second
+def estimate_upload_seconds(upload: UploadProfile, code_bits: int = FULL_CODE_BITS) -> float:
+    saved_bytes = (FULL_CODE_BITS - code_bits) * upload.bytes_per_code_bit
+    return (upload.update_bytes - saved_bytes) / upload.upload_bytes_per_second
 
 
-def allocate_code_bits(uploads: Mapping[Key, SiteUpload], shares: Mapping[Key, float]) -> dict[Key, int]:
+def allocate_code_bits(uploads: Mapping[Key, UploadProfile], shares: Mapping[Key, float]) -> dict[Key, int]:
     """Return the narrow widths that end the last upload earliest. Each site keeps as many bits as fit in that time.
 
     Times count from the last site's submission. A commit also needs a majority's download, so no upload has to be
@@ -50,10 +45,10 @@ def allocate_code_bits(uploads: Mapping[Key, SiteUpload], shares: Mapping[Key, f
     """
     if not uploads:
         return {}
-    min_lead_seconds = min(upload.profile.lead_seconds for upload in uploads.values())
+    min_lead_seconds = min(upload.lead_seconds for upload in uploads.values())
     end_times = {
         key: {
-            code_bits: upload.estimate_seconds(code_bits) - (upload.profile.lead_seconds - min_lead_seconds)
+            code_bits: estimate_upload_seconds(upload, code_bits) - (upload.lead_seconds - min_lead_seconds)
             for code_bits in (FULL_CODE_BITS, *(VARIANCE_FACTORS if key in shares else ()))
         }
         for key, upload in uploads.items()
@@ -66,7 +61,9 @@ def allocate_code_bits(uploads: Mapping[Key, SiteUpload], shares: Mapping[Key, f
     def is_accurate(seconds: float) -> bool:
         return compute_variance_ratio(shares, select_widths(seconds)) <= PLANNED_VARIANCE_RATIO
 
-    download_seconds = statistics.median(upload.estimate_seconds() for upload in uploads.values())
+    download_seconds = statistics.median(
+        item.update_bytes / item.capacity_bytes_per_second for item in uploads.values()
+    )
     min_seconds = max(_MIN_TIME_RATIO * download_seconds, *(min(times.values()) for times in end_times.values()))
     full_seconds = max(times[FULL_CODE_BITS] for times in end_times.values())
     max_seconds = min(full_seconds / _MIN_TIME_RATIO, full_seconds - _MIN_GAIN_SECONDS)
@@ -95,6 +92,7 @@ class WidthAllocator:
         self._clip_distance = state.settings.effective_clip_distance
         is_enabled = allows_narrow_updates(state) and state.settings.close_early
         self._shares = compute_variance_shares(last_updates, self._clip_distance) if is_enabled else {}
+        self._next_allocation_at = -math.inf
         self._narrow_keys: set[Key] = set()
         self._full_upload_seconds = -math.inf
         """The longest upload of an 8-bit encoding among `_narrow_keys`."""
@@ -105,20 +103,20 @@ class WidthAllocator:
         if not self._shares or table.refuses_narrow_updates:
             return
         if self._narrow_keys.isdisjoint(table.announced.keys() | table.submitting):
-            self._allocate_widths()
+            # Every new update causes a review, and an allocation reads all members.
+            if draft.now >= self._next_allocation_at:
+                self._next_allocation_at = draft.now + self._detector.tick_seconds
+                self._allocate_widths()
         elif draft.now >= draft.deadline - _MIN_TIME_RATIO * self._full_upload_seconds and not table.submitting:
             # The sites that are still training may miss the deadline, by which a second upload has to end.
             if exceeds_error_limit(self._collector.selection.updates, self._clip_distance):
                 self._collector.refuse_narrow_updates()
 
     def _allocate_widths(self) -> None:
-        uploads = {}
-        for key in self._table.training | self._table.announced.keys():
-            progress = self._detector.online[key].progress
-            if progress.upload_profile and progress.link_bytes_per_second:
-                uploads[key] = SiteUpload(progress.upload_profile, progress.link_bytes_per_second)
+        keys, online = self._table.training | self._table.announced.keys(), self._detector.online
+        uploads = {key: profile for key in keys if (profile := online[key].progress.upload_profile)}
         widths = allocate_code_bits(uploads, self._shares)
         self._narrow_keys = set(widths)
-        self._full_upload_seconds = max((uploads[key].estimate_seconds() for key in widths), default=-math.inf)
+        self._full_upload_seconds = max((estimate_upload_seconds(uploads[key]) for key in widths), default=-math.inf)
         indices = self._state.members.indices
         self._draft.set_narrow_code_bits(tuple(sorted((indices[key], bits) for key, bits in widths.items())))

@@ -244,11 +244,16 @@ def compute_plan_id(merge_id: bytes, owner_weights: bytes, excluded_owners: tupl
 
 
 class UploadProfile(Record, frozen=True):
-    """A site's last update with 8 bits per code. It was announced `lead_seconds` before the seal of its round."""
+    """A site's last update with 8 bits per code. It was announced `lead_seconds` before the seal of its round.
+
+    `link_bytes_per_second` would not do for the rates: a gather that follows the slowest upload measures that upload.
+    """
 
     update_bytes: int
     bytes_per_code_bit: int
     lead_seconds: float
+    upload_bytes_per_second: float
+    capacity_bytes_per_second: float
 
 
 class DataProgress(Record, frozen=True):
@@ -271,7 +276,7 @@ class DataProgress(Record, frozen=True):
     slow_links: tuple[int, ...] = ()
     """The member indices of `LinkHealth.list_slow_keys`."""
     upload_profile: UploadProfile | None = None
-    """Only in an `int8` study, at a peer with a link rate."""
+    """Only in an `int8` study, at a peer that has measured its link."""
 
 
 class Progress(DataProgress, frozen=True, kw_only=True):

@@ -66,12 +66,14 @@ class OwnUpdate:
 
     def describe_upload(self) -> UploadProfile | None:
         """Return what the next round's allocation of narrow updates needs. Call at the end of the round."""
-        if not allows_narrow_updates(self._state):
+        bandwidth = self._services.bandwidth
+        if not (allows_narrow_updates(self._state) and bandwidth.capacity):
             return None
         lead_seconds = 0.0
         if self._announced_at is not None:
             lead_seconds = max(0.0, (self._sealed_at or self._services.context.get_time()) - self._announced_at)
-        return UploadProfile(self._aggregation.update_bytes, self._estimate_code_bit_bytes(), lead_seconds)
+        rates = bandwidth.upload_rate or bandwidth.capacity, bandwidth.capacity
+        return UploadProfile(self._aggregation.update_bytes, self._estimate_code_bit_bytes(), lead_seconds, *rates)
 
     def apply_directive(self, directive: Directive) -> None:
         """Replace a narrow update that the leader refuses. Its header keeps the `update_hash`."""
