@@ -9,29 +9,20 @@ import os
 import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
-from dataclasses import dataclass
-from functools import partial
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 import torch
 from torch.optim.lr_scheduler import LRScheduler
 
-from swarmledger.client.task import Outcome, Task
-from swarmledger.client.update import Metrics, convert_count, convert_sample_count
+from swarmledger.client.task import Outcome
+from swarmledger.client.update import Metrics, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.evaluation import (
-    use_mode,
-)
+from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.local_files import find_state_directory
 from swarmledger.torch.local_sync import LocalTensorSync
-from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.metric_schedule import RoundScore
 from swarmledger.torch.model_guard import ModelGuard
-from swarmledger.torch.optimization import (
-    has_state_before_revert,
-    reset_averaged_models,
-)
 from swarmledger.torch.optimizer_set import OptimizerSet
 from swarmledger.torch.options import FrameworkHooks, ModelHook
 from swarmledger.torch.pacing import RoundPacer
@@ -42,6 +33,7 @@ from swarmledger.torch.scopes import ScopeStack
 from swarmledger.torch.script_hooks import ScriptHooks
 from swarmledger.torch.selection import Patterns, TensorSelection
 from swarmledger.torch.session import RoundPlan, StudySession
+from swarmledger.torch.shared_session import SharedSession
 from swarmledger.torch.state import unwrap_model
 from swarmledger.torch.termination import TerminationGuard, WaitInterrupted
 from swarmledger.torch.untrained import GradientMonitor
@@ -49,18 +41,6 @@ from swarmledger.torch.untrained import GradientMonitor
 logger = logging.getLogger("swarmledger.torch")
 
 MAX_NON_FINITE_UPDATE_COUNT = 3
-# After SIGTERM, an unavailable peer may delay the last update by this long.
-_TERMINATION_SUBMIT_SECONDS = 5.0
-
-
-@dataclass
-class _Training:
-    """The training since the committed model was last loaded."""
-
-    last_hook_time: float
-    available_seconds: float
-    step_count: int = 0
-    has_trained: bool = False
 
 
 class SwarmCallback:
@@ -95,8 +75,7 @@ class SwarmCallback:
         preprocessing_fingerprint: str | None = None,
         allow_differing_ties: bool = False,
     ) -> None:
-        if sync_frequency is not None and convert_count("sync_frequency", sync_frequency) < 1:
-            raise ValueError(f"sync_frequency must be at least 1, got {sync_frequency}")
+        self._pacer = RoundPacer(sync_frequency)
         self._optimizers = OptimizerSet(optimizer, proximal_mu)
         self.should_stop = False
         self.is_terminated = False
@@ -109,38 +88,26 @@ class SwarmCallback:
         self.base_model_metrics: dict[str, float] = {}
         self.last_outcome: Outcome | None = None
         self.framework = FrameworkHooks()
+        self.termination = TerminationGuard()
+        self.scopes = ScopeStack()
+        """The open blocks in which the module's shared tensors are not the training's."""
         self._model = unwrap_model(model)
         self._site_directory = site_directory
         self._sample_count = convert_sample_count("sample_count", sample_count)
-        if evaluation_sample_count is not None:
-            evaluation_sample_count = convert_sample_count("evaluation_sample_count", evaluation_sample_count)
-        self._evaluation_sample_count = evaluation_sample_count
-        self._evaluate_model = evaluate_model
-        self._sync_frequency = sync_frequency
-        self._local_tensors = local_tensors
-        self._on_merged_model = on_merged_model
-        self._on_revert = on_revert
-        self._dry_run = dry_run
-        self._preprocessing_fingerprint = preprocessing_fingerprint
-        self._allow_differing_ties = allow_differing_ties
+        self._session = SharedSession(
+            site_directory, dry_run, preprocessing_fingerprint, evaluation_sample_count, self.termination
+        )
+        self._hooks = ScriptHooks(self._model, self.scopes, self.framework, evaluate_model, on_merged_model, on_revert)
+        self._local_tensors, self._allow_differing_ties, self._dry_run = local_tensors, allow_differing_ties, dry_run
         self._schedules = ScheduleSet()
-        self._training: _Training | None = None
+        self._gradients = GradientMonitor()
         self._round_fraction = 0.0
-        self._pacer = RoundPacer()
-        self._uses_batch_hook = False
         self._non_finite_count = 0
-        self._is_closed = False
-        self._has_ended = False
+        self._is_secure = self._is_closed = self._has_ended = False
         self._loaded_round: int | None = None
         self._needs_model = False
         """Whether an exception has interrupted the wait for a model, its load, its evaluation or its hooks."""
         self._reported_metrics: dict[str, float] = {}
-        self.termination = TerminationGuard()
-        self.scopes = ScopeStack()
-        """The open blocks in which the module's shared tensors are not the training's."""
-        self._is_secure = False
-        self._gradients = GradientMonitor()
-        self._session: StudySession | None = None  # Only rank 0 has one.
 
     def attach_scheduler(
         self, scheduler: LRScheduler, total_steps: float | None = None, *, monitor: str | Sequence[str] = ()
@@ -150,7 +117,7 @@ class SwarmCallback:
         A plateau scheduler instead follows the ledger's mean of the metric `monitor`, which may have several spellings.
         """
         metric_names = [monitor] if isinstance(monitor, str) else monitor
-        if metric_names and self._evaluate_model is None:
+        if metric_names and not self._hooks.can_evaluate:
             raise create_metric_error(scheduler, metric_names)
         self._schedules.attach_scheduler(scheduler, total_steps, metric_names)
         if self.round is not None:
@@ -161,24 +128,26 @@ class SwarmCallback:
 
     def on_train_begin(self) -> None:
         """Check the model and its optimizers, wait for an open round, and load the committed model."""
-        if self._training is not None:
+        if self.model_hash is not None:
             return
         # Frameworks create the process group after the script has constructed its callbacks.
         self._ranks = RankGroup()
         self._ranks.collective_functions |= self.framework.collective_functions
         selection = TensorSelection(self._model, self._local_tensors, self._ranks)
         selection.allow_differing_ties, self._shards = self._allow_differing_ties, selection.shards
-        state_directory = find_state_directory(self._site_directory)
-        self._replica = Replica(self._model, selection, state_directory, self.framework.has_explicit_steps)
-        self._hooks = ScriptHooks(self._model, self._replica, self.scopes)
+        directory = find_state_directory(self._site_directory)
+        self._replica = self._hooks.replica = Replica(
+            self._model, selection, directory, self.framework.has_explicit_steps
+        )
+        self._local_sync = LocalTensorSync(self._model, self._replica, self._session, directory, self._dry_run)
         self._optimizers.check_optimizers(self._model)
         self._schedules.refuse_unattached_schedulers()
         # The script may construct further schedulers from the study's settings.
         self._schedules.is_checked = False
-        self._ranks.run_on_rank_zero(self._create_session)
+        self._session.open(self._ranks, self._replica.receiver.receive_weights)
         with self._stop_on_termination():
             self._begin_round()
-        if self._training is None:
+        if self.model_hash is None:
             # The module holds no committed model that the script could save.
             raise SystemExit(128 + signal.SIGTERM)
         if not self._is_closed:
@@ -193,43 +162,39 @@ class SwarmCallback:
     def on_batch_end(self, batch: int | None = None) -> None:
         """Call after the optimizer's step. `batch` is accepted for HPE Swarm Learning scripts and is not used."""
         self.guard.end_step()
-        self._get_training().step_count += 1
-        self._uses_batch_hook = True
+        self._pacer.count_step()
         self._synchronize_if_due()
 
     def on_epoch_end(self, epoch: int | None = None) -> None:
-        if self._pacer.step_limit is not None and not self._uses_batch_hook and not self._get_training().has_trained:
-            logger.warning(
-                "the limit of %d steps per round needs on_batch_end() after each step", self._pacer.step_limit
-            )
-        if self._uses_batch_hook:
+        self._pacer.warn_about_uncounted_steps()
+        if self._pacer.counts_steps:
             self.guard.end_epoch()
         else:
             self.guard.end_step()
-        if not any(self._shards.run_on_owners(self.guard.has_restored_model)):
+        if not self._has_restored_model():
             self._synchronize_if_due()
 
     def on_train_end(self) -> None:
         """Submit any remaining training, and leave a committed model in the module."""
-        has_trained = self._get_training().has_trained
+        self._check_has_begun()
         if self._has_ended:
             return
         has_restored_model = False
         with self._stop_on_termination():
             if not self.should_stop and not self._needs_model:
-                self._run_session(StudySession.announce_stop)
-                has_restored_model = has_trained and any(self._shards.run_on_owners(self.guard.has_restored_model))
-                if has_restored_model:
+                self._session.call_function(StudySession.announce_stop)
+                if has_restored_model := self._pacer.has_trained and self._has_restored_model():
                     logger.warning("round %s gets no update: the script has restored an earlier model", self.round)
-                elif has_trained:
+                elif self._pacer.has_trained:
                     self._synchronize_model()
                 elif self._hooks.is_modified and not self._replica.has_committed_model():
                     logger.warning("the changes of modify_model are discarded: round %s has no step", self.round)
                 if not self.should_stop:
                     self._stop_training()
         if not self._is_closed:
-            self._keep_final_local_changes(has_restored_model)
-            self._run_session(StudySession.end_training)
+            is_untrained = has_restored_model or (self._pacer.step_count == 0 and not self._needs_model)
+            self._local_sync.keep_final_changes(is_untrained)
+            self._session.call_function(StudySession.end_training)
         elif self.is_terminated:
             # The loop may have trained on since the signal closed the callback.
             self._replica.restore_committed_state()
@@ -243,22 +208,17 @@ class SwarmCallback:
         self._is_closed = self.should_stop = True
         self.termination.release()
         self._gradients.stop_round()
-        if self._session is not None:
-            self._session.close()
+        self._session.close()
         self._schedules.release()
         self._optimizers.release()
-        if self._training is not None:
-            self.guard.release()
+        if self.model_hash is not None:
             self._optimizers.continuity.release()
             self._local_sync.keeper.release()
-            self._replica.local_state.release()
-            self._replica.release_layers()
-            # The loop may have trained on until the end of its epoch after the study finished.
-            self._replica.restore_committed_state()
+            self._replica.release()
 
     @property
     def guard(self) -> ModelGuard:
-        self._get_training()
+        self._check_has_begun()
         return self._replica.guard
 
     @property
@@ -272,10 +232,7 @@ class SwarmCallback:
 
         The block always gets the training's weights, also inside a validation or `use_committed_model`.
         """
-        if self._training is None or self._is_closed:
-            yield
-            return
-        with self._hooks.modify_model():
+        with nullcontext() if self.model_hash is None or self._is_closed else self._hooks.modify_model():
             yield
 
     @contextmanager
@@ -285,20 +242,16 @@ class SwarmCallback:
         What the block writes to local tensors is kept, unless it also replaces shared ones, as by loading an EMA.
         With a `block_name`, that raises. Inside `evaluate_model`, the module keeps the weights that are to be scored.
         """
-        self._get_training()
-        if self._hooks.is_evaluating:
-            with self.scopes.enter_scope(lambda: self._replica.preserve_shared_tensors(block_name, False)):
-                yield
-            return
-        with self.scopes.enter_scope(lambda: self._replica.use_committed_state(block_name)):
+        self._check_has_begun()
+        with self._hooks.use_committed_model(block_name):
             yield
         # After `close`, the file may hold the later tensors of a submitted update. One rank cannot store shards.
-        if not (self._is_closed or self._shards.is_sharded):
+        if not (self._hooks.is_evaluating or self._is_closed or self._shards.is_sharded):
             self._local_sync.store_changes()
 
     def get_committed_state_dict(self) -> dict[str, Any]:
         """Return the module's `state_dict` with the last committed model, for a checkpoint. Do not modify it."""
-        self._get_training()
+        self._check_has_begun()
         return self._replica.get_committed_state_dict()
 
     def call_on_all_ranks(self, name: str, *arguments: Any, **options: Any) -> Any:
@@ -315,18 +268,6 @@ class SwarmCallback:
         self._schedules.release()
         self._optimizers.replace_optimizers(optimizers)
 
-    def _create_session(self) -> None:
-        options = self._dry_run, self._preprocessing_fingerprint, self._replica.receiver.receive_weights
-        self._session = StudySession(self._site_directory, *options)
-
-    def _run_session(self, function: Callable[[StudySession], Any]) -> Any:
-        """Return the result of `function` for rank 0's session on every rank."""
-        return self._ranks.run_on_rank_zero(lambda: None if self._session is None else function(self._session))
-
-    def _wait_for_peer(self, function: Callable[[StudySession], Any]) -> Any:
-        """`_run_session` for a call that may wait without a limit."""
-        return self._run_session(lambda session: self.termination.run_wait(lambda: function(session)))
-
     @contextmanager
     def _stop_on_termination(self) -> Iterator[None]:
         with self.termination.defer_handler():
@@ -337,16 +278,14 @@ class SwarmCallback:
                 self.is_terminated = True
                 self.close()
 
-    def _get_training(self) -> _Training:
-        if self._training is None:
+    def _check_has_begun(self) -> None:
+        if self.model_hash is None:
             raise SwarmLedgerError("call on_train_begin() before the other hooks: it loads the committed model")
-        return self._training
 
-    def _get_seconds_left(self) -> float:
-        return 0.0 if self._session is None or self._session.task is None else self._session.task.seconds_left
+    def _has_restored_model(self) -> bool:
+        return any(self._shards.run_on_owners(self.guard.has_restored_model))
 
     def _synchronize_if_due(self) -> None:
-        training, now = self._get_training(), time.monotonic()
         if self.should_stop:
             return
         self.termination.watch_signal()
@@ -357,19 +296,18 @@ class SwarmCallback:
                     self._replica.local_state.record_changes()
                 self._begin_round()
             return
-        self._pacer.gaps.record_gap(now - training.last_hook_time)
-        training.last_hook_time = now
+        self._pacer.record_hook()
         # An epoch hook that directly follows a synchronization has no training to submit.
-        if training.step_count == 0 and self._uses_batch_hook:
+        if self._pacer.step_count == 0 and self._pacer.counts_steps:
             return
-        if not training.has_trained:
+        if not self._pacer.has_trained:
             self._replica.check_tensor_names()
             self._schedules.refuse_unattached_schedulers()
             self._optimizers.stop_watching_checkpoints()
-        training.has_trained = True
+        self._pacer.has_trained = True
         self._optimizers.continuity.check_step()
-        arguments = training.step_count, self._get_seconds_left(), training.available_seconds
-        if (round_fraction := self._ranks.broadcast_number(self._pacer.compute_round_fraction(*arguments))) < 1:
+        round_fraction = self._ranks.broadcast_number(self._pacer.compute_round_fraction(self._session.seconds_left))
+        if round_fraction < 1:
             self._set_progress(round_fraction)
             self.guard.schedule_full_check()
         else:
@@ -385,7 +323,7 @@ class SwarmCallback:
             self._schedules.advance_schedules(self.round, round_fraction)
 
     def _fetch_scores(self) -> list[RoundScore]:
-        return self._wait_for_peer(StudySession.fetch_scores) if self._schedules.list_metric_tracks() else []
+        return self._session.wait_for(StudySession.fetch_scores) if self._schedules.list_metric_tracks() else []
 
     def _synchronize_model(self) -> None:
         assert self.round is not None
@@ -395,58 +333,47 @@ class SwarmCallback:
                 self._recover_from_non_finite_update(min(map(str, tensor_names)))
                 return
             self._non_finite_count = 0
-            metrics = self._compute_metrics()
+            metrics = self._hooks.compute_metrics()
             self._local_sync.store_update(self.round, self._optimizers.continuity.update_optimizers)
             self._pacer.preparation_seconds.append(time.monotonic() - start_time - self._local_sync.disk_wait_seconds)
-            self.last_outcome = self._submit_update(metrics)
+            untrained_names = set[str].intersection(*self._shards.run_on_owners(self._gradients.list_untrained_names))
+            self.last_outcome = self._session.submit_update(
+                weights=self._replica.export_update(),
+                sample_count=self._sample_count,
+                step_count=self._pacer.step_count or None,
+                metrics=metrics,
+                base_model_metrics=self._reported_metrics,
+                untrained_tensors=sorted(untrained_names),
+            )
         if self._dry_run:
             self.should_stop = True
             self.guard.release()
         else:
             self._begin_round()
 
-    def _submit_update(self, metrics: Metrics) -> Outcome:
-        untrained_names = set[str].intersection(*self._shards.run_on_owners(self._gradients.list_untrained_names))
-        submit = partial(
-            Task.submit,
-            weights=self._replica.export_update(),
-            sample_count=self._sample_count,
-            step_count=self._get_training().step_count or None,
-            metrics=metrics,
-            base_model_metrics=self._reported_metrics,
-            evaluation_sample_count=self._evaluation_sample_count,
-            untrained_tensors=sorted(untrained_names),
-        )
-
-        def submit_unless_terminated(session: StudySession) -> Outcome:
-            task = session.task
-            assert task is not None
-            if not self.termination.is_terminating:
-                return self.termination.run_wait(partial(submit, task))
-            try:
-                return submit(task, timeout_seconds=_TERMINATION_SUBMIT_SECONDS)
-            except SwarmLedgerError as error:
-                logger.warning("the update for round %s was not submitted: %s", self.round, error)
-                raise WaitInterrupted from error
-
-        outcome: Outcome = self._run_session(submit_unless_terminated)
-        return outcome
-
     def _begin_round(self) -> None:
-        is_retry, self._needs_model = self._needs_model, True
+        is_retry, self._needs_model, loaded_round = self._needs_model, True, self._loaded_round
         with (
             use_mode(self._model, is_training=True),
             self._optimizers.continuity.watch_load(self._replica.list_shared_parameters()),
             self._replica.receive_model(),
         ):
-            plan: RoundPlan = self._wait_for_peer(lambda session: session.wait_for_round(self._loaded_round, is_retry))
-            is_first = self._loaded_round is None
-            study = self._wait_for_peer(StudySession.fetch_site_history) if is_first or plan.follows_revert else None
-            scores = self._fetch_scores()
-            restored_names = self._restore_local_tensors(study, plan) if study else set()
+            plan = self._session.wait_for(lambda session: session.wait_for_round(loaded_round, is_retry))
+            needs_history = loaded_round is None or plan.follows_revert
+            study = self._session.wait_for(StudySession.fetch_site_history) if needs_history else None
+            scores, restored_names = self._fetch_scores(), set[str]()
+            if study:
+                revert_rounds = [number for _, number in study["reverted_ranges"] if number <= plan.model_round]
+                self._optimizers.revert_round = max(revert_rounds, default=0)
+                restored_names = self._local_sync.start(study) if self.model_hash is None else set()
+                self._local_sync.follow_revert(study, self._optimizers.revert_round)
             start_time = time.monotonic()
-            self._load_model(restored_names)
-        if plan.model_round == self._loaded_round:
+            # They are views of the committed copy, whose buffer could otherwise not be reused.
+            self._optimizers.set_proximal_anchors(dict)
+            self._replica.load_committed_model(restored_names)
+            self._hooks.is_modified = False
+            self._local_sync.watch_untrained_layers()
+        if plan.model_round == loaded_round:
             # `on_merged_model` does not run again, and a copy of the weights descends from this model already.
             self._optimizers.continuity.release()
         self.round, self.model_round, self.model_hash = plan.round, plan.model_round, plan.model_hash
@@ -454,13 +381,15 @@ class SwarmCallback:
         self._start_training()
         if study and (plan.follows_revert or self._has_missed_revert(study)):
             with self._replica.hold_committed_state():
-                self._handle_revert([range(*rounds) for rounds in study["reverted_ranges"]])
+                self.framework.handle_revert([range(*rounds) for rounds in study["reverted_ranges"]])
+                self._optimizers.reset_state()
+                self._hooks.announce_revert(plan.model_round)
             self._local_sync.adopt_changes()
         self._optimizers.record_revert()
         with self._replica.hold_committed_state():
-            self.base_model_metrics = self._compute_metrics()
+            self.base_model_metrics = self._hooks.compute_metrics()
             self._pacer.load_seconds = time.monotonic() - start_time
-            if self._evaluate_model is not None:
+            if self._hooks.can_evaluate:
                 # It may have fitted the local tensors that it scored.
                 self._local_sync.adopt_changes()
             self._reported_metrics = self._local_sync.record_score(plan, self.base_model_metrics)
@@ -472,55 +401,15 @@ class SwarmCallback:
             self._local_sync.confirm_round(plan.model_round)
             self._stop_training()
         else:
-            self._wait_for_peer(self._prune_local_history)
-        self._start_training()
+            self._local_sync.prune_history()
+        self._pacer.begin_training(self._session.seconds_left)
 
     def _has_missed_revert(self, study: dict[str, Any]) -> bool:
         """A restarted script has the state of its checkpoint, which may be older than the site's last update."""
-        known_round = study["last_merged_round"]
+        known_round, optimizers = study["last_merged_round"], self._optimizers
         if self.framework.resumed_round is not None:
             known_round = min(known_round, self.framework.resumed_round)
-        return known_round < self._optimizers.revert_round or self._ranks.run_on_rank_zero(
-            lambda: has_state_before_revert(self._optimizers.continuity.optimizers, self._optimizers.revert_round)
-        )
-
-    def _restore_local_tensors(self, study: dict[str, Any], plan: RoundPlan) -> set[str]:
-        """Return the tensors that an earlier process has trained."""
-        revert_rounds = [number for _, number in study["reverted_ranges"] if number <= plan.model_round]
-        self._optimizers.revert_round, restored_names = max(revert_rounds, default=0), set()
-        if self._training is None:
-            replica, termination = self._replica, self.termination
-            keeper = LocalTensorKeeper(self._model, replica.selection, study, self._site_directory, self._dry_run)
-            self._local_sync = LocalTensorSync(self._model, replica, keeper, lambda: termination.is_terminating)
-            restored_names = keeper.start(replica.receiver.tensors)
-        if self._optimizers.revert_round:
-            entry = self._wait_for_peer(lambda session: session.fetch_entry(self._optimizers.revert_round))
-            self._local_sync.keeper.follow_revert(entry["round"], entry["model_hash"], study["reverted_ranges"])
-        return restored_names
-
-    def _load_model(self, restored_names: set[str]) -> None:
-        if self._optimizers.proximal_term is not None:
-            # They are views of the committed copy, whose buffer could otherwise not be reused.
-            self._optimizers.proximal_term.anchors = {}
-        self._replica.load_committed_model(restored_names)
-        self._hooks.is_modified = False
-        if self._session is not None:
-            self._local_sync.keeper.watch_untrained_layers(self._replica.local_state, self._replica.unfrozen_mean_names)
-
-    def _prune_local_history(self, session: StudySession) -> None:
-        if self._local_sync.keeper.has_history:
-            self._local_sync.keeper.prune_history(session.fetch_site_history())
-
-    def _keep_final_local_changes(self, has_restored_model: bool) -> None:
-        """Without any training since the last model, a change is the script's own, such as a calibration."""
-        self._replica.check_tensor_names()
-        with use_mode(self._model, is_training=True):
-            is_untrained = has_restored_model or (self._get_training().step_count == 0 and not self._needs_model)
-            if is_untrained and all(self._shards.run_on_owners(self._replica.has_committed_model)):
-                self._replica.local_state.compare_hashes()
-                self._local_sync.adopt_changes()
-            else:
-                self._local_sync.store_changes()
+        return known_round < optimizers.revert_round or self._ranks.run_on_rank_zero(optimizers.has_state_before_revert)
 
     def _announce_model(self, plan: RoundPlan, scores: list[RoundScore]) -> None:
         """Update the round's attributes, and run `on_merged_model`."""
@@ -528,41 +417,25 @@ class SwarmCallback:
             self.should_stop = True
         else:
             self.config, self.max_rounds = plan.config, plan.max_rounds
-            self._pacer.step_limit = min(filter(None, (self._sync_frequency, plan.max_steps)), default=None)
-            self._schedules.set_limits(plan.max_rounds, plan.max_steps or self._sync_frequency)
-            self._pacer.gaps.begin_round(self._get_seconds_left())
+            self._pacer.begin_round(plan.max_steps, self._session.seconds_left)
+            self._schedules.set_limits(plan.max_rounds, plan.max_steps or self._pacer.sync_frequency)
             self._schedules.set_scores(scores, self._hooks.metric_names)
             self._set_progress(0.0)
-            if self._optimizers.proximal_term is not None:
-                self._optimizers.proximal_term.anchors = self._replica.get_proximal_anchors()
+            self._optimizers.set_proximal_anchors(self._replica.get_proximal_anchors)
         # A round is trained again after an interrupted wait, or if the peer has lost the update.
         if plan.model_round not in (0, self._loaded_round):
-            self._hooks.run_hook("on_merged_model", self._on_merged_model, plan.model_round)
+            self._hooks.announce_model(plan.model_round)
             self._schedules.record_hook_rates()
-
-    def _handle_revert(self, reverted_ranges: list[range]) -> None:
-        round_number = self.model_round
-        self.framework.handle_revert(reverted_ranges)
-        self._optimizers.reset_state()
-        self._hooks.run_hook("on_revert", self._on_revert, round_number)
-        if self._on_revert is None:
-            reset_averaged_models(self._model)
-            logger.warning(
-                "the model of round %d undoes earlier rounds. If the script keeps an average of the weights that is no "
-                "AveragedModel of the whole module, that still contains them; reset it in on_revert",
-                round_number,
-            )
 
     def _start_training(self) -> None:
         if self._is_secure:
             self._gradients.start_round(self._replica.get_shared_parameters(), self._replica.get_committed_tensor)
-        self._training = _Training(time.monotonic(), self._get_seconds_left())
+        self._pacer.begin_training(self._session.seconds_left)
 
     def _stop_training(self) -> None:
         self.should_stop = True
         self.guard.release()
-        metrics, sample_count = self._reported_metrics, self._evaluation_sample_count
-        self._wait_for_peer(lambda session: session.report_evaluation(metrics, sample_count))
+        self._session.report_evaluation(self._reported_metrics)
 
     def _recover_from_non_finite_update(self, tensor_name: str) -> None:
         """Restart the same round, which may need this site's update to reach `min_updates`."""
@@ -575,6 +448,3 @@ class SwarmCallback:
         if self._non_finite_count >= MAX_NON_FINITE_UPDATE_COUNT:
             raise SwarmLedgerError(f"{problem}: {self._non_finite_count} consecutive updates were non-finite")
         logger.warning("%s; reloaded the committed model", problem)
-
-    def _compute_metrics(self) -> dict[str, float]:
-        return self._hooks.compute_metrics(self._evaluate_model, self.framework.create_evaluation_scope)

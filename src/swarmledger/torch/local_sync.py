@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -11,22 +12,54 @@ from swarmledger.torch.loading import load_tensors
 from swarmledger.torch.local_files import retry_while_disk_is_full
 from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.replica import Replica
-from swarmledger.torch.session import RoundPlan
+from swarmledger.torch.session import RoundPlan, StudySession
+from swarmledger.torch.shared_session import SharedSession
 from swarmledger.torch.state import Tensors
 
 
 class LocalTensorSync:
-    """`is_cancelled` ends a wait for disk space."""
+    keeper: LocalTensorKeeper
 
     def __init__(
-        self, module: torch.nn.Module, replica: Replica, keeper: LocalTensorKeeper, is_cancelled: Callable[[], bool]
+        self, module: torch.nn.Module, replica: Replica, session: SharedSession, directory: Path | None, dry_run: bool
     ) -> None:
-        self.keeper = keeper
         self.disk_wait_seconds = 0.0
         """How long the last write waited for space. Later rounds need not reserve that time."""
-        self._module, self._replica, self._is_cancelled = module, replica, is_cancelled
+        self._module, self._replica, self._session = module, replica, session
+        self._directory, self._dry_run = directory, dry_run
         self._shards = replica.selection.shards
         self._ranks = self._shards.ranks
+
+    def start(self, study: dict[str, Any]) -> set[str]:
+        """Restore the tensors that an earlier process has trained, and return their names."""
+        self.keeper = LocalTensorKeeper(self._module, self._replica.selection, study, self._directory, self._dry_run)
+        return self.keeper.start(self._replica.receiver.tensors)
+
+    def follow_revert(self, study: dict[str, Any], revert_round: int) -> None:
+        if revert_round:
+            entry = self._session.wait_for(lambda session: session.fetch_entry(revert_round))
+            self.keeper.follow_revert(revert_round, entry["model_hash"], study["reverted_ranges"])
+
+    def watch_untrained_layers(self) -> None:
+        if self._ranks.rank == 0:
+            self.keeper.watch_untrained_layers(self._replica.local_state, self._replica.unfrozen_mean_names)
+
+    def prune_history(self) -> None:
+        def prune_files(session: StudySession) -> None:
+            if self.keeper.has_history:
+                self.keeper.prune_history(session.fetch_site_history())
+
+        self._session.wait_for(prune_files)
+
+    def keep_final_changes(self, is_untrained: bool) -> None:
+        """Without any training since the last model, a change is the script's own, such as a calibration."""
+        self._replica.check_tensor_names()
+        with use_mode(self._module, is_training=True):
+            if is_untrained and all(self._shards.run_on_owners(self._replica.has_committed_model)):
+                self._replica.local_state.compare_hashes()
+                self.adopt_changes()
+            else:
+                self.store_changes()
 
     def store_update(self, round_number: int, list_optimizers: Callable[[], list[torch.optim.Optimizer]]) -> None:
         """Store the local tensors that belong to the update for `round_number`."""
@@ -88,4 +121,4 @@ class LocalTensorSync:
             return function(self._replica.local_state, *arguments)
 
         start_time = time.monotonic()
-        return retry_while_disk_is_full(run_attempt, self._is_cancelled)
+        return retry_while_disk_is_full(run_attempt, lambda: self._session.termination.is_terminating)

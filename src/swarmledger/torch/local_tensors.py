@@ -36,7 +36,6 @@ from swarmledger.torch.local_files import (
     STATE_DIRECTORY_VARIABLE,
     TRAINED_ROUND_KEY,
     LocalFiles,
-    find_state_directory,
     format_identifier,
     read_tensor_file,
     write_tensor_file,
@@ -69,7 +68,7 @@ class LocalTensorKeeper:
         module: torch.nn.Module,
         selection: TensorSelection,
         study: dict[str, Any],
-        site_directory: str | os.PathLike[str] | None,
+        directory: Path | None,
         dry_run: bool,
     ) -> None:
         self._module = module
@@ -77,7 +76,6 @@ class LocalTensorKeeper:
         self._study = study
         self._rules = get_format_rules(study["format_version"])
         self._catalog = msgspec.convert(study["tensor_catalog"], TensorCatalog)
-        directory = find_state_directory(site_directory)
         self._files = None if directory is None else LocalFiles(directory, study["study_id"], study["member_key"])
         self._history_names = [] if self._files is None else self._files.list_history_names({})
         # A rank cannot gather a layer's shards in its backward pass.

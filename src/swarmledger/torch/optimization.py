@@ -2,23 +2,15 @@
 
 import gc
 import inspect
-import logging
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import torch
 from torch.optim import Optimizer
-from torch.optim.swa_utils import AveragedModel
 
 from swarmledger.torch.dtensors import get_local_tensor
-from swarmledger.torch.state import unwrap_model
 
-logger = logging.getLogger("swarmledger.torch")
-
-# The last revert that an optimizer's state follows. As a key of each parameter group, it is in each checkpoint.
-_REVERT_KEY = "swarmledger_revert_round"
-
+Anchors = dict[torch.Tensor, torch.Tensor]
 StepCall = tuple[tuple[Any, ...], dict[str, Any]]
 
 
@@ -52,19 +44,6 @@ def find_optimizers(module: torch.nn.Module) -> list[Optimizer]:
     return [optimizer for optimizer in candidates if not parameters.isdisjoint(list_optimized_parameters(optimizer))]
 
 
-def reset_averaged_models(module: torch.nn.Module) -> None:
-    """Restart from `module` each `AveragedModel` of this process with the same tensors."""
-
-    def get_shapes(model: torch.nn.Module) -> dict[str, object]:
-        return {name: getattr(value, "shape", None) for name, value in model.state_dict().items()}
-
-    candidates = [value for value in gc.get_objects() if AveragedModel in type(value).__mro__]
-    averages = [value for value in candidates if get_shapes(unwrap_model(value.module)) == get_shapes(module)]
-    for average in averages:
-        unwrap_model(average.module).load_state_dict(module.state_dict())
-        average.n_averaged.zero_()
-
-
 def reset_optimizer_state(optimizers: Iterable[Any]) -> None:
     """Return the state to what the constructors create. Some, such as Adagrad's in PyTorch 2.4, create all of it."""
     for optimizer in flatten_optimizers(optimizers):
@@ -81,43 +60,6 @@ def reset_optimizer_state(optimizers: Iterable[Any]) -> None:
         if required_names - options.keys() == {"params"}:
             groups = [dict(group) for group in optimizer.param_groups]
             optimizer.state.update(type(optimizer)(groups, **options).state)
-
-
-def record_revert(optimizers: Iterable[Optimizer], revert_round: int) -> None:
-    for optimizer in optimizers:
-        for group in getattr(optimizer, "param_groups", []):
-            group[_REVERT_KEY] = revert_round
-
-
-def has_state_before_revert(optimizers: Iterable[Optimizer], revert_round: int) -> bool:
-    """Return whether an optimizer has state that is not known to follow the revert of `revert_round`."""
-    return revert_round > 0 and any(
-        any(map(_is_trained_state, optimizer.state.values()))
-        and all(group.get(_REVERT_KEY, 0) < revert_round for group in optimizer.param_groups)
-        for optimizer in unwrap_optimizers(optimizers)
-    )
-
-
-def _is_trained_state(state: object) -> bool:
-    """Some constructors, such as Adagrad's, create each parameter's state with a `step` of 0."""
-    return isinstance(state, dict) and len(state) > 0 and bool(torch.as_tensor(state.get("step", 1)).any())
-
-
-@contextmanager
-def reset_outdated_checkpoints(optimizers: Iterable[Optimizer], revert_round: int) -> Iterator[None]:
-    """Reset an optimizer that loads state from before the revert of `revert_round` during the block."""
-
-    def check_state(optimizer: Optimizer) -> None:
-        if has_state_before_revert([optimizer], revert_round):
-            logger.warning("the optimizer's checkpoint precedes the revert of round %d; reset its state", revert_round)
-            reset_optimizer_state([optimizer])
-        record_revert([optimizer], revert_round)
-
-    with ExitStack() as hooks:
-        for optimizer in unwrap_optimizers(optimizers):
-            if "_optimizer_load_state_dict_post_hooks" in vars(optimizer):
-                hooks.callback(optimizer.register_load_state_dict_post_hook(check_state).remove)
-        yield
 
 
 def call_before_update(function: Callable[[], None], arguments: tuple[Any, ...], options: dict[str, Any]) -> StepCall:
@@ -143,9 +85,8 @@ def call_before_update(function: Callable[[], None], arguments: tuple[Any, ...],
 class ProximalTerm:
     """FedProx: adds `mu * (w - committed w)` to the gradients, after clipping and before each optimizer step."""
 
-    def __init__(self, optimizers: Iterable[Optimizer], mu: float) -> None:
-        self.anchors: dict[torch.Tensor, torch.Tensor] = {}
-        self._mu = mu
+    def __init__(self, optimizers: Iterable[Optimizer], mu: float, anchors: Anchors) -> None:
+        self.anchors, self._mu = anchors, mu
         self._hooks = [optimizer.register_step_pre_hook(self._handle_step) for optimizer in optimizers]
 
     def release(self) -> None:

@@ -1,20 +1,20 @@
 """What the callback does to a script's optimizers: FedProx, the check of their continuity, and resets."""
 
+import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 
 import torch
 from torch.optim import Optimizer
 
 from swarmledger.torch.continuity import ContinuityCheck
-from swarmledger.torch.optimization import (
-    ProximalTerm,
-    record_revert,
-    reset_optimizer_state,
-    reset_outdated_checkpoints,
-    unwrap_optimizers,
-)
+from swarmledger.torch.optimization import Anchors, ProximalTerm, reset_optimizer_state, unwrap_optimizers
+
+logger = logging.getLogger("swarmledger.torch")
+
+# The last revert that an optimizer's state follows. As a key of each parameter group, it is in each checkpoint.
+_REVERT_KEY = "swarmledger_revert_round"
 
 
 class OptimizerSet:
@@ -28,39 +28,69 @@ class OptimizerSet:
             raise ValueError("proximal_mu needs the optimizer argument")
         self.revert_round = 0
         """The last revert that the committed model descends from, or 0."""
-        self.proximal_term = ProximalTerm(unwrap_optimizers(optimizers), proximal_mu) if proximal_mu else None
         self._script_optimizers, self._proximal_mu = optimizers, proximal_mu
+        self._proximal_term = self._create_proximal_term({})
         self._load_hooks = ExitStack()
 
     def check_optimizers(self, module: torch.nn.Module) -> None:
         self.continuity = ContinuityCheck(module, self._script_optimizers)
 
     def replace_optimizers(self, optimizers: Sequence[Optimizer]) -> None:
-        anchors = {} if self.proximal_term is None else self.proximal_term.anchors
+        anchors, self._script_optimizers = self._proximal_term.anchors, optimizers
         self.release()
-        self._script_optimizers = optimizers
         self.continuity.replace_optimizers(optimizers)
         self.record_revert()
-        if self.proximal_term is not None:
-            self.proximal_term = ProximalTerm(unwrap_optimizers(optimizers), self._proximal_mu)
-            self.proximal_term.anchors = anchors
+        self._proximal_term = self._create_proximal_term(anchors)
+
+    def set_proximal_anchors(self, get_anchors: Callable[[], Anchors]) -> None:
+        self._proximal_term.anchors = get_anchors() if self._proximal_mu else {}
 
     def reset_state(self) -> None:
         reset_optimizer_state(self.continuity.update_optimizers())
 
     def record_revert(self) -> None:
-        if self.revert_round:
-            record_revert(self.continuity.update_optimizers(), self.revert_round)
+        for optimizer in self.continuity.update_optimizers() if self.revert_round else ():
+            self._mark_groups(optimizer)
+
+    def has_state_before_revert(self) -> bool:
+        return self.revert_round > 0 and any(map(self._is_outdated, unwrap_optimizers(self.continuity.optimizers)))
 
     def watch_checkpoints(self) -> None:
         """Until `stop_watching_checkpoints`, reset an optimizer that loads state from before the revert."""
-        if self.revert_round:
-            self._load_hooks.enter_context(reset_outdated_checkpoints(self.continuity.optimizers, self.revert_round))
+        for optimizer in unwrap_optimizers(self.continuity.optimizers) if self.revert_round else ():
+            if "_optimizer_load_state_dict_post_hooks" in vars(optimizer):
+                self._load_hooks.callback(optimizer.register_load_state_dict_post_hook(self._check_checkpoint).remove)
 
     def stop_watching_checkpoints(self) -> None:
         self._load_hooks.close()
 
     def release(self) -> None:
         self._load_hooks.close()
-        if self.proximal_term is not None:
-            self.proximal_term.release()
+        self._proximal_term.release()
+
+    def _create_proximal_term(self, anchors: Anchors) -> ProximalTerm:
+        optimizers = unwrap_optimizers(self._script_optimizers) if self._proximal_mu else []
+        return ProximalTerm(optimizers, self._proximal_mu, anchors)
+
+    def _check_checkpoint(self, optimizer: Optimizer) -> None:
+        if self._is_outdated(optimizer):
+            logger.warning(
+                "the optimizer's checkpoint precedes the revert of round %d; reset its state", self.revert_round
+            )
+            reset_optimizer_state([optimizer])
+        self._mark_groups(optimizer)
+
+    def _mark_groups(self, optimizer: Optimizer) -> None:
+        for group in getattr(optimizer, "param_groups", []):
+            group[_REVERT_KEY] = self.revert_round
+
+    def _is_outdated(self, optimizer: Optimizer) -> bool:
+        """Return whether it has state that is not known to follow the revert."""
+        return any(map(_is_trained_state, optimizer.state.values())) and all(
+            group.get(_REVERT_KEY, 0) < self.revert_round for group in optimizer.param_groups
+        )
+
+
+def _is_trained_state(state: object) -> bool:
+    """Some constructors, such as Adagrad's, create each parameter's state with a `step` of 0."""
+    return isinstance(state, dict) and len(state) > 0 and bool(torch.as_tensor(state.get("step", 1)).any())

@@ -5,10 +5,17 @@ longest pause in every round would be safe, but would shorten every round by it.
 period, counted in hooks, is reserved only before its next occurrence. See journal/trainer-callbacks.md.
 """
 
+import logging
+import math
 import statistics
+import time
 from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass
+
+from swarmledger.client.update import convert_count
+
+logger = logging.getLogger("swarmledger.torch")
 
 _GAP_HISTORY_LENGTH = 128
 _PAUSE_HISTORY_LENGTH = 64
@@ -84,23 +91,47 @@ class GapPredictor:
 
 
 class RoundPacer:
-    """Decides when an update is due."""
+    """Counts the training since the committed model was last loaded, and decides when an update is due."""
 
-    def __init__(self) -> None:
-        self.gaps = GapPredictor()
-        self.step_limit: int | None = None
+    def __init__(self, sync_frequency: int | None) -> None:
+        if sync_frequency is not None and convert_count("sync_frequency", sync_frequency) < 1:
+            raise ValueError(f"sync_frequency must be at least 1, got {sync_frequency}")
+        self.sync_frequency = sync_frequency
+        self.counts_steps = False
+        """Whether the script has ever called `on_batch_end`."""
         self.load_seconds = 0.0
         """Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones."""
         self.preparation_seconds: deque[float] = deque(maxlen=_PREPARATION_HISTORY_LENGTH)
+        self._gaps = GapPredictor()
+        self._step_limit: int | None = None
+        self.begin_training(0.0)
 
-    def compute_round_fraction(self, step_count: int, seconds_left: float, available_seconds: float) -> float:
+    def begin_round(self, max_steps: int | None, seconds_left: float) -> None:
+        self._step_limit = min(filter(None, (self.sync_frequency, max_steps)), default=None)
+        self._gaps.begin_round(seconds_left)
+
+    def begin_training(self, seconds_left: float) -> None:
+        self.step_count, self.has_trained = 0, False
+        self._last_hook_time, self._available_seconds = time.monotonic(), seconds_left
+
+    def count_step(self) -> None:
+        self.step_count += 1
+        self.counts_steps = True
+
+    def record_hook(self) -> None:
+        previous_time, self._last_hook_time = self._last_hook_time, time.monotonic()
+        self._gaps.record_gap(self._last_hook_time - previous_time)
+
+    def warn_about_uncounted_steps(self) -> None:
+        if self._step_limit is not None and not (self.counts_steps or self.has_trained):
+            logger.warning("the limit of %d steps per round needs on_batch_end() after each step", self._step_limit)
+
+    def compute_round_fraction(self, seconds_left: float) -> float:
         """Return the used fraction of the round's time or steps, whichever is larger. At 1 the update is due."""
-        reserved_seconds = max(self.load_seconds, predict_preparation(self.preparation_seconds, available_seconds))
-        if seconds_left <= self.gaps.predict_next_gap() + reserved_seconds:
+        preparation_seconds = predict_preparation(self.preparation_seconds, self._available_seconds)
+        if seconds_left <= self._gaps.predict_next_gap() + max(self.load_seconds, preparation_seconds):
             return 1.0
-        return max(
-            0.0 if self.step_limit is None else step_count / self.step_limit, 1 - seconds_left / available_seconds
-        )
+        return max(self.step_count / (self._step_limit or math.inf), 1 - seconds_left / self._available_seconds)
 
 
 def predict_preparation(durations: Collection[float], round_seconds: float) -> float:

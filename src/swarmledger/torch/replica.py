@@ -130,9 +130,12 @@ class Replica:
         match.values.update({name: copies.get(id(value), value) for name, value in match.values.items()})
         self.receiver.clear()
 
-    def release_layers(self) -> None:
-        """Let the script's `train()` control the frozen normalization layers again."""
+    def release(self) -> None:
+        """Remove all hooks, and undo the training, which may have continued after the study's end."""
+        self.guard.release()
+        self.local_state.release()
         self._set_frozen_layers(set())
+        self.restore_committed_state()
 
     def restore_committed_state(self) -> None:
         with use_mode(self._module, is_training=True):
