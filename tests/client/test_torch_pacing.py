@@ -12,6 +12,7 @@ pytest.importorskip("torch")
 import torch
 
 from swarmledger.torch import callback as torch_callback
+from swarmledger.torch import pacing
 from swarmledger.torch.pacing import GapPredictor
 
 ROUND_SECONDS = 600
@@ -71,6 +72,7 @@ def test_only_a_repeated_long_preparation_takes_the_whole_round(
 
     clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds)
     monkeypatch.setattr(torch_callback, "time", clock)
+    monkeypatch.setattr(pacing, "time", clock)
     peer = start_fake_peer(serialize_model(model := torch.nn.Linear(1, 1)), auto_commit=True, max_rounds=5)
     peer.max_steps, peer.seconds_left, step_counts = 4, 10**6, Counter()
     callback = torch_callback.SwarmCallback(model, peer.site_directory, sample_count=1, evaluate_model=evaluate_model)

@@ -18,8 +18,16 @@ from torch import nn  # noqa: E402
 
 from swarmledger import Client  # noqa: E402
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
-from swarmledger.torch import SwarmCallback, frameworks, load_model, local_tensors, save_model  # noqa: E402
+from swarmledger.torch import (  # noqa: E402
+    SwarmCallback,
+    frameworks,
+    load_model,
+    local_tensors,
+    pacing,
+    save_model,
+)
 from swarmledger.torch import callback as callback_module  # noqa: E402
+from swarmledger.torch.shared_session import SharedSession  # noqa: E402
 from tests.client.model_studies import train_model  # noqa: E402
 from tests.support.cluster import run_command, wait_until  # noqa: E402
 
@@ -187,8 +195,9 @@ def test_time_to_store_local_tensors_is_reserved(start_study, monkeypatch):
         submission_times.append(clock.seconds - clock.deadline)
         clock.deadline = clock.seconds + 100
 
-    monkeypatch.setattr(callback_module, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
-    monkeypatch.setattr(SwarmCallback, "_get_seconds_left", lambda self: clock.deadline - clock.seconds)
+    for module in (callback_module, pacing):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    monkeypatch.setattr(SharedSession, "seconds_left", property(lambda self: clock.deadline - clock.seconds))
     monkeypatch.setattr(local_tensors, "write_tensor_file", store_slowly)
     model = nn.Linear(1, 1)
     peer = start_study(model, "bias")

@@ -1,4 +1,4 @@
-"""Copies of large tensors in a file without a name, which the kernel removes when the process ends."""
+"""Copies of large tensors in files without a name, which the kernel removes once they are unused."""
 
 import logging
 import mmap
@@ -8,8 +8,10 @@ from pathlib import Path
 
 import torch
 
+from swarmledger.client.threads import count_usable_cores, run_in_threads
 from swarmledger.torch.host_buffers import iterate_bytes
 from swarmledger.torch.state import Tensors, copy_to_cpu, group_aliases
+from swarmledger.torch.termination import defer_signals
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -33,24 +35,36 @@ def copy_to_disk(tensors: Tensors, directory: Path | None) -> Tensors:
         name: value for name, value in tensors.items() if type(value) is torch.Tensor and not value.is_quantized
     }
     groups = [names for names in group_aliases(plain_tensors) if tensors[names[0]].numel()]
-    if not groups:
+    if not groups or directory is None:
         return {}
+    groups.sort(key=lambda names: tensors[names[0]].nbytes)
+    total_bytes, copies = sum(tensors[names[0]].nbytes for names in groups), Tensors()
+    # The kernel lets one thread at a time write to a file.
+    file_count = min(count_usable_cores(), len(groups))
+
+    def write_file(index: int) -> None:
+        file_groups = groups[index::file_count]
+        values = _write_values([tensors[names[0]] for names in file_groups], directory, total_bytes)
+        copies.update({name: value for names, value in zip(file_groups, values, strict=True) for name in names})
+
+    # Other threads do not follow this one's streams.
+    for device in {value.device for value in plain_tensors.values() if value.is_cuda}:
+        torch.cuda.current_stream(device).synchronize()
     try:
-        if directory is None:
-            raise OSError("the trainer has no state directory")
-        values = _write_values([tensors[names[0]] for names in groups], directory)
+        with defer_signals():
+            run_in_threads(write_file, range(file_count), file_count)
     except OSError as error:
         logger.info("%d large tensors get no copy on the disk: %s", len(groups), error)
         return {}
-    return {name: value for names, value in zip(groups, values, strict=True) for name in names}
+    return copies
 
 
-def _write_values(values: list[torch.Tensor], directory: Path) -> list[torch.Tensor]:
-    total_bytes, offsets = sum(value.nbytes for value in values), []
+def _write_values(values: list[torch.Tensor], directory: Path, total_bytes: int) -> list[torch.Tensor]:
+    offsets = []
     with tempfile.TemporaryFile(dir=directory) as file:
         for value in values:
-            # Other ranks write their copies at the same time.
-            required_bytes = _RESERVED_BYTES + (_RESERVED_COPY_COUNT + 1) * total_bytes - file.tell()
+            # Other threads and ranks write their copies at the same time.
+            required_bytes = _RESERVED_BYTES + _RESERVED_COPY_COUNT * total_bytes + value.nbytes
             if shutil.disk_usage(directory).free < required_bytes:
                 raise OSError(f"{directory} has less than {required_bytes} free bytes")
             file.write(bytes(-file.tell() % _ALIGNMENT_BYTES))

@@ -85,8 +85,6 @@ class LocalTensorKeeper:
         )
         self._dry_run = dry_run
         self._extra_state = ExtraState(module, selection)
-        self._has_read_file = False
-        """True only on rank 0."""
         self._stored_metadata: dict[str, str] = {}
         self._stored_names: set[str] = set()
         self._stored_round = 0
@@ -427,7 +425,7 @@ class LocalTensorKeeper:
                     f"{path.with_suffix(_ACCEPT_SUFFIX)} to continue from this one and lose the later local training"
                 )
             self._may_have_lost_tensors = True
-        self._stored_metadata, self._has_read_file = metadata, True
+        self._stored_metadata = metadata
         self._is_classified = _CLASSIFIED_KEY in metadata and not self._may_have_lost_tensors
         self._selection.check_local_tensors(tensors, shared_names, path, advice)
         if (earlier_tensors := self._read_predecessor_values(self._files)) is not None:
