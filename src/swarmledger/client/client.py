@@ -99,12 +99,7 @@ class Client:
 
     def get_tensor_catalog(self) -> dict[str, Any]:
         """Return `GET /v1/tensor-catalog`, which describes the study's local tensors. Waits through outages."""
-        backoff = Backoff()
-        while True:
-            try:
-                return dict(self._connection.request_json("GET", "/v1/tensor-catalog"))
-            except SwarmLedgerError as error:
-                backoff.handle_error(error)
+        return dict(Backoff().retry_call(lambda: self._connection.request_json("GET", "/v1/tensor-catalog")))
 
     def get_outcome(self, round_number: int) -> Outcome | None:
         """Return the outcome of this site's update for `round_number`, or None if the peer has none."""

@@ -3,6 +3,8 @@
 import logging
 import math
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
 from swarmledger.client.http import HttpStatusError, PeerUnreachableError
 from swarmledger.errors import SwarmLedgerError
@@ -17,6 +19,8 @@ _WARNING_INTERVAL_SECONDS = 60.0
 # A peer that was restored from a backup answers `future_round` until it has caught up with its trainer.
 # `upload_interrupted` means that this process was suspended during an upload.
 _TRANSIENT_CODES = frozenset({"future_round", "too_many_requests", "upload_interrupted"})
+
+Result = TypeVar("Result")
 
 
 def is_transient(error: SwarmLedgerError) -> bool:
@@ -54,3 +58,10 @@ class Backoff:
         if not is_transient(error) or self.is_expired:
             raise error
         self.sleep(error)
+
+    def retry_call(self, function: Callable[[], Result]) -> Result:
+        while True:
+            try:
+                return function()
+            except SwarmLedgerError as error:
+                self.handle_error(error)

@@ -10,9 +10,8 @@ from typing import Any
 import torch
 
 from swarmledger.torch.callback import SwarmCallback
-from swarmledger.torch.frameworks import FrameworkAdapter
+from swarmledger.torch.frameworks import FrameworkAdapter, is_reverted, select_best_key
 from swarmledger.torch.overrides import override_members
-from swarmledger.torch.reverts import is_reverted, select_best_key
 
 # Lightning's finders continue the training from such a checkpoint, so it must have the local weights.
 _FINDER_CHECKPOINT_PREFIXES = (".lr_find_", ".scale_batch_size_")

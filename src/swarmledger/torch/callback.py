@@ -76,7 +76,8 @@ class SwarmCallback:
         allow_differing_ties: bool = False,
     ) -> None:
         self._pacer = RoundPacer(sync_frequency)
-        self._optimizers = OptimizerSet(optimizer, proximal_mu)
+        self._model = unwrap_model(model)
+        self._optimizers = OptimizerSet(self._model, optimizer, proximal_mu)
         self.should_stop = False
         self.is_terminated = False
         self.round: int | None = None
@@ -91,7 +92,6 @@ class SwarmCallback:
         self.termination = TerminationGuard()
         self.scopes = ScopeStack()
         """The open blocks in which the module's shared tensors are not the training's."""
-        self._model = unwrap_model(model)
         self._site_directory = site_directory
         self._sample_count = convert_sample_count("sample_count", sample_count)
         self._session = SharedSession(
@@ -140,7 +140,7 @@ class SwarmCallback:
             self._model, selection, directory, self.framework.has_explicit_steps
         )
         self._local_sync = LocalTensorSync(self._model, self._replica, self._session, directory, self._dry_run)
-        self._optimizers.check_optimizers(self._model)
+        self._optimizers.update_optimizers()
         self._schedules.refuse_unattached_schedulers()
         # The script may construct further schedulers from the study's settings.
         self._schedules.is_checked = False
@@ -211,8 +211,8 @@ class SwarmCallback:
         self._session.close()
         self._schedules.release()
         self._optimizers.release()
+        self._optimizers.continuity.release()
         if self.model_hash is not None:
-            self._optimizers.continuity.release()
             self._local_sync.keeper.release()
             self._replica.release()
 
@@ -305,7 +305,7 @@ class SwarmCallback:
             self._schedules.refuse_unattached_schedulers()
             self._optimizers.stop_watching_checkpoints()
         self._pacer.has_trained = True
-        self._optimizers.continuity.check_step()
+        self._optimizers.check_step()
         round_fraction = self._ranks.broadcast_number(self._pacer.compute_round_fraction(self._session.seconds_left))
         if round_fraction < 1:
             self._set_progress(round_fraction)
@@ -334,7 +334,7 @@ class SwarmCallback:
                 return
             self._non_finite_count = 0
             metrics = self._hooks.compute_metrics()
-            self._local_sync.store_update(self.round, self._optimizers.continuity.update_optimizers)
+            self._local_sync.store_update(self.round, self._optimizers.update_optimizers)
             self._pacer.preparation_seconds.append(time.monotonic() - start_time - self._local_sync.disk_wait_seconds)
             untrained_names = set[str].intersection(*self._shards.run_on_owners(self._gradients.list_untrained_names))
             self.last_outcome = self._session.submit_update(
@@ -355,7 +355,7 @@ class SwarmCallback:
         is_retry, self._needs_model, loaded_round = self._needs_model, True, self._loaded_round
         with (
             use_mode(self._model, is_training=True),
-            self._optimizers.continuity.watch_load(self._replica.list_shared_parameters()),
+            self._optimizers.continuity.watch_load(self._replica.list_shared_parameters(), self._optimizers.optimizers),
             self._replica.receive_model(),
         ):
             plan = self._session.wait_for(lambda session: session.wait_for_round(loaded_round, is_retry))

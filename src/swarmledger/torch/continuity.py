@@ -13,12 +13,6 @@ from torch.optim import Optimizer
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.dtensors import get_local_tensor
-from swarmledger.torch.optimization import (
-    find_optimizers,
-    flatten_optimizers,
-    list_optimized_parameters,
-    unwrap_optimizers,
-)
 from swarmledger.torch.state import is_dense_tensor, sample_tensor
 from swarmledger.torch.weight_copies import WeightCopies, is_builtin_optimizer
 
@@ -36,25 +30,16 @@ def _sample_parameters(parameters: Sequence[torch.Tensor]) -> torch.Tensor:
 
 
 class ContinuityCheck:
-    """Construction refuses optimizers that cannot continue from a loaded model.
-
-    `optimizers` are those that the script has passed, or else those that update the module.
-    """
-
-    def __init__(self, module: torch.nn.Module, script_optimizers: Sequence[Optimizer]) -> None:
-        self._module = module
-        self._script_optimizers = script_optimizers
-        self.optimizers: list[Optimizer] = []
+    def __init__(self) -> None:
         self._copies = WeightCopies()
         self._parameters: list[torch.Tensor] = []
         self._step_samples: list[torch.Tensor] = []
         self._pending_load: _Load | None = None
         self._hooks = ExitStack()
-        self._has_stepped = False
-        self._check_optimizers()
+        self.has_stepped = False
 
     @contextmanager
-    def watch_load(self, shared_parameters: Iterable[torch.Tensor]) -> Iterator[None]:
+    def watch_load(self, shared_parameters: Iterable[torch.Tensor], optimizers: Sequence[Optimizer]) -> Iterator[None]:
         """The block loads a committed model. The next `check_step` checks the training against it."""
         # Without samples of the last step, `check_step` takes the length of the second step after the load.
         step_distance = _compute_distance(*self._step_samples) if len(self._step_samples) == 2 else math.inf
@@ -64,11 +49,11 @@ class ContinuityCheck:
         ]
         self._parameters = parameters[:: len(parameters) // _MAX_SAMPLED_PARAMETER_COUNT + 1]
         replaced_sample = _sample_parameters(self._parameters)
-        with self._copies.follow_parameters(self.optimizers):
+        with self._copies.follow_parameters(optimizers):
             yield
         self._step_samples = [_sample_parameters(self._parameters)]
         load = self._pending_load = _Load(replaced_sample, self._step_samples[0], step_distance)
-        load.replaces_training = self._has_stepped
+        load.replaces_training = self.has_stepped
 
         def record_step_input(*arguments: object) -> None:
             if load.step_input_sample is None:
@@ -77,20 +62,18 @@ class ContinuityCheck:
         def record_step_output(*arguments: object) -> None:
             load.step_output_sample = _sample_parameters(self._parameters)
 
-        for optimizer in self.optimizers:
+        for optimizer in optimizers:
             if "_optimizer_step_pre_hooks" in vars(optimizer):
                 self._hooks.callback(optimizer.register_step_pre_hook(record_step_input).remove)
             if is_builtin_optimizer(optimizer):
                 self._hooks.callback(optimizer.register_step_post_hook(record_step_output).remove)
 
-    def check_step(self) -> None:
+    def check_step(self, optimizers: Sequence[Optimizer]) -> None:
         """Call after each step. Raises if the first one after a load has discarded the loaded model."""
-        if not self._has_stepped:
-            # The script may have created its optimizer after `on_train_begin`. Most create their state in a step.
-            self._has_stepped = True
-            if not self.optimizers:
-                self._check_optimizers()
-            self._copies.find_copies(self.optimizers)
+        if not self.has_stepped:
+            # Most optimizers create their state in a step.
+            self.has_stepped = True
+            self._copies.find_copies(optimizers)
         if (load := self._pending_load) is None:
             self._step_samples = []
             return
@@ -112,39 +95,9 @@ class ContinuityCheck:
                 "weights or a backup, and writes it to the module; remove it, or refresh the copy in on_merged_model"
             )
 
-    def replace_optimizers(self, script_optimizers: Sequence[Optimizer]) -> None:
-        self._script_optimizers = script_optimizers
-        self._check_optimizers()
-
-    def update_optimizers(self) -> list[Optimizer]:
-        """Return `optimizers` with those that the script has created since, such as for a second phase."""
-        self._check_optimizers()
-        return self.optimizers
-
     def release(self) -> None:
         self._pending_load = None
         self._hooks.close()
-
-    def _check_optimizers(self) -> None:
-        self.optimizers = flatten_optimizers(self._script_optimizers or find_optimizers(self._module))
-        innermost_optimizers = unwrap_optimizers(self.optimizers)
-        optimized_parameters = {
-            parameter for optimizer in innermost_optimizers for parameter in list_optimized_parameters(optimizer)
-        }
-        if optimized_parameters and optimized_parameters.isdisjoint(self._module.parameters()):
-            raise SwarmLedgerError(
-                f"{type(innermost_optimizers[0]).__name__} updates no parameter of the model, so it would discard each "
-                "merged model. Create it from model.parameters(), and use autocast instead of master weights. "
-                "With FSDP2, create it after fully_shard"
-            )
-        self.optimizers = [optimizer for optimizer in self.optimizers if isinstance(optimizer, Optimizer)]
-        for optimizer in self.optimizers:
-            # Accelerate's wrapper has `eval` whether or not its optimizer does.
-            if "train_mode" in vars(optimizer) or (optimizer in innermost_optimizers and hasattr(optimizer, "eval")):
-                raise SwarmLedgerError(
-                    f"{type(optimizer).__name__} keeps different weights for training and for evaluation, and only one "
-                    "set can be merged; use an optimizer such as AdamW, with a learning-rate schedule"
-                )
 
 
 class _Load:

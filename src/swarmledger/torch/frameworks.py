@@ -3,7 +3,7 @@
 import logging
 import os
 import signal
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack
 from typing import Any
 
@@ -116,3 +116,12 @@ class FrameworkAdapter:
                 "scheduler.step() calls in the whole schedule, and build the schedule for the same N at every site"
             )
         swarm.attach_scheduler(scheduler, length)
+
+
+def is_reverted(round_number: int | None, reverted_ranges: Sequence[range]) -> bool:
+    """A checkpoint without a round precedes the callback's record, so any revert may have undone it."""
+    return any(round_number is None or round_number in rounds for rounds in reverted_ranges)
+
+
+def select_best_key(scores: Mapping[str, float], is_greater_better: bool) -> str | None:
+    return (max if is_greater_better else min)(scores, key=scores.__getitem__, default=None)

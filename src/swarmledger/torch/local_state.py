@@ -24,11 +24,11 @@ from swarmledger.torch.state import (
     Tensors,
     are_identical,
     copy_to_cpu,
+    get_parameters,
     get_state,
     hash_tensors,
     is_dense_tensor,
     is_finite,
-    normalize_name,
 )
 
 logger = logging.getLogger("swarmledger.torch")
@@ -230,10 +230,9 @@ class LocalState:
 
     def _watch_gradients(self) -> None:
         """Copy a large parameter at its first gradient, which precedes its first step."""
-        for name, parameter in self._module.named_parameters(remove_duplicate=False):
-            if normalize_name(name) in self._digests:
-                hook = partial(self._copy_parameter, normalize_name(name), parameter)
-                self._gradient_hooks.callback(watch_gradient(parameter, hook))
+        for name, parameter in get_parameters(self._module).items():
+            if name in self._digests:
+                self._gradient_hooks.callback(watch_gradient(parameter, partial(self._copy_parameter, name, parameter)))
 
     def _copy_parameter(self, name: str, parameter: torch.Tensor) -> None:
         if name not in self.snapshot:
@@ -242,7 +241,6 @@ class LocalState:
 
     def _record_trainable_parameters(self) -> set[str]:
         """Return the names of all parameters."""
-        parameters = () if self.is_empty else self._module.named_parameters(remove_duplicate=False)
-        flags = {normalize_name(name): parameter.requires_grad for name, parameter in parameters}
-        self.trainable_names |= {name for name, flag in flags.items() if flag} - self._shared_names
-        return set(flags)
+        parameters = {} if self.is_empty else get_parameters(self._module)
+        self.trainable_names |= {name for name, value in parameters.items() if value.requires_grad} - self._shared_names
+        return set(parameters)

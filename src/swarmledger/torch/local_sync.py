@@ -14,7 +14,6 @@ from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.replica import Replica
 from swarmledger.torch.session import RoundPlan, StudySession
 from swarmledger.torch.shared_session import SharedSession
-from swarmledger.torch.state import Tensors
 
 
 class LocalTensorSync:
@@ -85,11 +84,13 @@ class LocalTensorSync:
 
     def adopt_changes(self) -> None:
         """Make what hooks have written to local tensors part of the committed state. Rank 0's replicas count."""
-        local_state, changes = self._replica.local_state, Tensors()
+        local_state, sharded_names = self._replica.local_state, self._shards.whole_shapes.keys()
         with use_mode(self._module, is_training=True):
-            self._ranks.run_on_rank_zero(lambda: changes.update(local_state.adopt_changes()))
-            names = sorted(changes.keys() - self._shards.whole_shapes.keys())
-            changes = self._ranks.broadcast_tensors({name: changes[name].contiguous() for name in names})
+            changes = self._ranks.broadcast_tensors(
+                lambda: {
+                    name: value for name, value in local_state.adopt_changes().items() if name not in sharded_names
+                }
+            )
             if self._ranks.rank:
                 load_tensors(self._module, changes, allow_resize=True)
                 local_state.adopt_changes()

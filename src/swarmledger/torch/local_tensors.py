@@ -119,12 +119,9 @@ class LocalTensorKeeper:
             self._selection.share_loss_parameters(committed_tensors)
         match = self._selection.match_file(committed_tensors, allow_cast=False)
         self._check_random_tensors(committed_tensors)
-        stored_tensors: Tensors = {}
-        ranks.run_on_rank_zero(lambda: stored_tensors.update(self._read_stored_tensors(match.values)))
-        tensors = ranks.broadcast_tensors(stored_tensors)
-        initial_tensors: Tensors = {}
-        ranks.run_on_rank_zero(lambda: initial_tensors.update(self._read_initial_tensors(tensors)))
-        load_tensors(self._module, ranks.broadcast_tensors(initial_tensors) | tensors, allow_resize=True)
+        tensors = ranks.broadcast_tensors(lambda: self._read_stored_tensors(match.values))
+        initial_tensors = ranks.broadcast_tensors(lambda: self._read_initial_tensors(tensors))
+        load_tensors(self._module, initial_tensors | tensors, allow_resize=True)
         self._extra_state.load_metadata(ranks.run_on_rank_zero(lambda: self._stored_metadata))
         ranks.run_on_rank_zero(lambda: self._compare_with_genesis(set(tensors)))
         return set(tensors)
@@ -217,7 +214,7 @@ class LocalTensorKeeper:
         )
         if result is not None:
             metadata, unset_names = result
-            load_tensors(self._module, ranks.broadcast_tensors(tensors), allow_resize=True)
+            load_tensors(self._module, ranks.broadcast_tensors(lambda: tensors), allow_resize=True)
             for name in unset_names:
                 self._unset_buffers[name]()
             self._extra_state.load_metadata(metadata)
@@ -412,8 +409,8 @@ class LocalTensorKeeper:
         assert self._files is not None
         self._history_names = self._files.list_history_names(metadata)
         # The file is written before each submission. One of a predecessor study precedes every round of this study.
-        self._stored_round = int(metadata["round"]) if metadata.get("study_id") == self._study["study_id"] else 0
         is_own_study = metadata.get("study_id") == self._study["study_id"]
+        self._stored_round = int(metadata["round"]) if is_own_study else 0
         # A file of 0.4.0 has neither key. Its training after a revert is kept.
         self._trained_round = int(metadata.get(TRAINED_ROUND_KEY, self._stored_round)) if is_own_study else 0
         self._revert_round = int(metadata.get(_REVERT_ROUND_KEY, self._stored_round - 1)) if is_own_study else 0

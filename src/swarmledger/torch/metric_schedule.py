@@ -3,16 +3,11 @@
 The scores are the `base_model_metrics` of merged updates. Unlike evaluations, they never change after their commit.
 """
 
-import gc
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
-
-from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.dtensors import get_class_names
-from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.scheduler_counters import SchedulerCounters
 
 _METRIC_SCHEDULERS = {"ReduceLROnPlateau", "GreedyLR"}
@@ -27,38 +22,6 @@ class RoundScore(NamedTuple):
 
 def is_metric_scheduler(scheduler: object) -> bool:
     return bool(get_class_names(scheduler) & _METRIC_SCHEDULERS)
-
-
-def find_unattached_schedulers(optimizer: object, attached_schedulers: Collection[object]) -> list[Any]:
-    optimizers = flatten_optimizers([optimizer])
-    return [
-        value
-        for value in gc.get_objects()
-        if LRScheduler in type(value).__mro__
-        and value not in attached_schedulers
-        and getattr(value, "optimizer", None) in optimizers
-    ]
-
-
-def check_unattached_schedulers(optimizer: object, attached_schedulers: Collection[object]) -> list[Any]:
-    """Return the other schedulers of `optimizer`. Raise for a plateau one, whose reductions a replay would undo."""
-    schedulers = find_unattached_schedulers(optimizer, attached_schedulers)
-    for scheduler in schedulers:
-        if isinstance(scheduler, ReduceLROnPlateau):
-            raise create_unattached_error(scheduler)
-    return schedulers
-
-
-def create_unattached_error(scheduler: object) -> SwarmLedgerError:
-    advice = (
-        "monitor=NAME)"
-        if is_metric_scheduler(scheduler)
-        else "total_steps=N), or if it takes over later, as SWALR does, attach one SequentialLR of both instead"
-    )
-    return SwarmLedgerError(
-        f"{type(scheduler).__name__} shares its optimizer with an attached scheduler, so a restart would undo "
-        f"its changes of the rate; attach it too, with attach_scheduler(scheduler, {advice}"
-    )
 
 
 class ScoreHistory:

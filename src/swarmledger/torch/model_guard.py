@@ -19,12 +19,10 @@ from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.forward_calls import ForwardWatcher
 from swarmledger.torch.state import (
     Tensors,
-    are_identical,
+    get_parameters,
     get_state,
     map_modules_by_prefix,
     map_parameters_to_state_names,
-    map_tensors,
-    normalize_name,
 )
 from swarmledger.torch.tensor_access import Checksum, ModuleTensors
 
@@ -178,7 +176,7 @@ class ModelGuard:
         `block_name`, they raise.
         """
         with use_mode(self._module, is_training=True):
-            trained_tensors = copy_temporarily(self._select_differing_tensors(committed_tensors))
+            trained_tensors = copy_temporarily(self._tensors.select_differing_tensors(committed_tensors))
             if trained_tensors and loads_committed_model:
                 self._tensors.load_tensors(committed_tensors)
         previous_tensors = committed_tensors | trained_tensors
@@ -198,7 +196,7 @@ class ModelGuard:
             self._update_watcher()
             with use_mode(self._module, is_training=True):
                 block_tensors = committed_tensors if loads_committed_model else previous_tensors
-                changed_names = set(self._select_differing_tensors(block_tensors))
+                changed_names = set(self._tensors.select_differing_tensors(block_tensors))
                 checksum = self._tensors.compute_checksum()
                 undeclared_names |= self._compare_checksums(checksum, block_checksums)
                 if changed_names and self._forward_count == forward_count:
@@ -220,9 +218,7 @@ class ModelGuard:
         state, layers = get_state(self._module), list(self._module.modules())
         self._element_counts = {name: value.numel() for name, value in self._tensors.locate_tensors(state).items()}
         shared_names, state_names = self._element_counts.keys(), map_parameters_to_state_names(self._module, state)
-        named_parameters = self._module.named_parameters(remove_duplicate=False)
-        parameters = {name: value for value, name in state_names.items()}
-        parameters |= {normalize_name(name): value for name, value in named_parameters}
+        parameters = {name: value for value, name in state_names.items()} | get_parameters(self._module)
         self._parameter_names = parameters.keys() & shared_names
         folding_layers = [layer for layer in layers if type(layer).train is not torch.nn.Module.train]
         foldable_values = {value for layer in folding_layers for value in layer.parameters() if not value.requires_grad}
@@ -296,11 +292,6 @@ class ModelGuard:
     def _hash_parameters(self) -> int:
         samples = self._tensors.compute_checksum().map_names_to_bytes()
         return hash(frozenset(item for item in samples.items() if item[0] in self._parameter_names))
-
-    def _select_differing_tensors(self, tensors: Tensors) -> Tensors:
-        current_tensors = self._tensors.locate_tensors()
-        results = map_tensors(lambda name: are_identical(current_tensors[name], tensors[name]), current_tensors)
-        return {name: value for name, value in current_tensors.items() if not results[name]}
 
     def _report_discarded_changes(self, block_name: str, names: set[str]) -> None:
         if new_names := names - self._reported_names:

@@ -37,11 +37,19 @@ def list_optimized_parameters(optimizer: Optimizer) -> list[torch.Tensor]:
     return [parameter for group in getattr(optimizer, "param_groups", []) for parameter in group["params"]]
 
 
+def get_rates(optimizer: Optimizer) -> list[float]:
+    return [float(group["lr"]) for group in optimizer.param_groups]
+
+
+def find_instances(base_class: type) -> list[Any]:
+    """Search the whole process. `isinstance` would run the code of proxies."""
+    return [value for value in gc.get_objects() if base_class in type(value).__mro__]
+
+
 def find_optimizers(module: torch.nn.Module) -> list[Optimizer]:
     """Return every optimizer of this process that updates a parameter of `module`. A script need not pass them."""
     parameters = set(module.parameters())
-    candidates = [value for value in gc.get_objects() if Optimizer in type(value).__mro__]
-    return [optimizer for optimizer in candidates if not parameters.isdisjoint(list_optimized_parameters(optimizer))]
+    return [item for item in find_instances(Optimizer) if not parameters.isdisjoint(list_optimized_parameters(item))]
 
 
 def reset_optimizer_state(optimizers: Iterable[Any]) -> None:

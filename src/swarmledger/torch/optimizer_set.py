@@ -8,8 +8,17 @@ from contextlib import ExitStack
 import torch
 from torch.optim import Optimizer
 
+from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
-from swarmledger.torch.optimization import Anchors, ProximalTerm, reset_optimizer_state, unwrap_optimizers
+from swarmledger.torch.optimization import (
+    Anchors,
+    ProximalTerm,
+    find_optimizers,
+    flatten_optimizers,
+    list_optimized_parameters,
+    reset_optimizer_state,
+    unwrap_optimizers,
+)
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -18,9 +27,11 @@ _REVERT_KEY = "swarmledger_revert_round"
 
 
 class OptimizerSet:
-    continuity: ContinuityCheck
+    """`optimizers` are those that the script has passed, or else those that update the module."""
 
-    def __init__(self, optimizer: Optimizer | Sequence[Optimizer] | None, proximal_mu: float) -> None:
+    def __init__(
+        self, module: torch.nn.Module, optimizer: Optimizer | Sequence[Optimizer] | None, proximal_mu: float
+    ) -> None:
         optimizers = [] if optimizer is None else optimizer if isinstance(optimizer, Sequence) else [optimizer]
         if not 0 <= proximal_mu < math.inf:
             raise ValueError(f"proximal_mu must be finite and at least 0, got {proximal_mu}")
@@ -28,17 +39,45 @@ class OptimizerSet:
             raise ValueError("proximal_mu needs the optimizer argument")
         self.revert_round = 0
         """The last revert that the committed model descends from, or 0."""
-        self._script_optimizers, self._proximal_mu = optimizers, proximal_mu
+        self.optimizers: list[Optimizer] = []
+        self.continuity = ContinuityCheck()
+        self._module, self._script_optimizers, self._proximal_mu = module, optimizers, proximal_mu
         self._proximal_term = self._create_proximal_term({})
         self._load_hooks = ExitStack()
 
-    def check_optimizers(self, module: torch.nn.Module) -> None:
-        self.continuity = ContinuityCheck(module, self._script_optimizers)
+    def update_optimizers(self) -> list[Optimizer]:
+        """Add those that the script has created since, and refuse any that cannot continue from a loaded model."""
+        self.optimizers = flatten_optimizers(self._script_optimizers or find_optimizers(self._module))
+        innermost_optimizers = unwrap_optimizers(self.optimizers)
+        optimized_parameters = {
+            parameter for optimizer in innermost_optimizers for parameter in list_optimized_parameters(optimizer)
+        }
+        if optimized_parameters and optimized_parameters.isdisjoint(self._module.parameters()):
+            raise SwarmLedgerError(
+                f"{type(innermost_optimizers[0]).__name__} updates no parameter of the model, so it would discard each "
+                "merged model. Create it from model.parameters(), and use autocast instead of master weights. "
+                "With FSDP2, create it after fully_shard"
+            )
+        self.optimizers = [optimizer for optimizer in self.optimizers if isinstance(optimizer, Optimizer)]
+        for optimizer in self.optimizers:
+            # Accelerate's wrapper has `eval` whether or not its optimizer does.
+            if "train_mode" in vars(optimizer) or (optimizer in innermost_optimizers and hasattr(optimizer, "eval")):
+                raise SwarmLedgerError(
+                    f"{type(optimizer).__name__} keeps different weights for training and for evaluation, and only one "
+                    "set can be merged; use an optimizer such as AdamW, with a learning-rate schedule"
+                )
+        return self.optimizers
+
+    def check_step(self) -> None:
+        # The script may have created its optimizer after `on_train_begin`.
+        if not (self.optimizers or self.continuity.has_stepped):
+            self.update_optimizers()
+        self.continuity.check_step(self.optimizers)
 
     def replace_optimizers(self, optimizers: Sequence[Optimizer]) -> None:
         anchors, self._script_optimizers = self._proximal_term.anchors, optimizers
         self.release()
-        self.continuity.replace_optimizers(optimizers)
+        self.update_optimizers()
         self.record_revert()
         self._proximal_term = self._create_proximal_term(anchors)
 
@@ -46,18 +85,18 @@ class OptimizerSet:
         self._proximal_term.anchors = get_anchors() if self._proximal_mu else {}
 
     def reset_state(self) -> None:
-        reset_optimizer_state(self.continuity.update_optimizers())
+        reset_optimizer_state(self.update_optimizers())
 
     def record_revert(self) -> None:
-        for optimizer in self.continuity.update_optimizers() if self.revert_round else ():
+        for optimizer in self.update_optimizers() if self.revert_round else ():
             self._mark_groups(optimizer)
 
     def has_state_before_revert(self) -> bool:
-        return self.revert_round > 0 and any(map(self._is_outdated, unwrap_optimizers(self.continuity.optimizers)))
+        return self.revert_round > 0 and any(map(self._is_outdated, unwrap_optimizers(self.optimizers)))
 
     def watch_checkpoints(self) -> None:
         """Until `stop_watching_checkpoints`, reset an optimizer that loads state from before the revert."""
-        for optimizer in unwrap_optimizers(self.continuity.optimizers) if self.revert_round else ():
+        for optimizer in unwrap_optimizers(self.optimizers) if self.revert_round else ():
             if "_optimizer_load_state_dict_post_hooks" in vars(optimizer):
                 self._load_hooks.callback(optimizer.register_load_state_dict_post_hook(self._check_checkpoint).remove)
 

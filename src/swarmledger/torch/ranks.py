@@ -110,15 +110,19 @@ class RankGroup:
         distributed.broadcast(number, src=0, group=self._group)
         return float(number)
 
-    def broadcast_tensors(self, tensors: Tensors) -> Tensors:
-        """Return rank 0's contiguous CPU `tensors` on every rank."""
-        if self._group is None:
-            return tensors
-        specs = self.run_on_rank_zero(lambda: {name: (value.shape, value.dtype) for name, value in tensors.items()})
-        if self.rank != 0:
-            tensors = {name: torch.empty(shape, dtype=dtype, device="cpu") for name, (shape, dtype) in specs.items()}
-        for tensor in tensors.values():
-            self.broadcast_tensor(tensor)
+    def broadcast_tensors(self, get_tensors: Callable[[], Tensors]) -> Tensors:
+        """Return rank 0's result of `get_tensors` on every rank, or raise on every rank."""
+        tensors: Tensors = {}
+
+        def describe_tensors() -> dict[str, tuple[torch.Size, torch.dtype]]:
+            tensors.update(get_tensors())
+            return {name: (value.shape, value.dtype) for name, value in tensors.items()}
+
+        for name, (shape, dtype) in self.run_on_rank_zero(describe_tensors).items():
+            if self.rank:
+                tensors[name] = torch.empty(shape, dtype=dtype, device="cpu")
+            if self._group is not None:
+                self.broadcast_tensor(tensors[name].cpu().contiguous())
         return tensors
 
     def broadcast_tensor(self, tensor: torch.Tensor) -> None:

@@ -24,14 +24,15 @@ from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.selection import FileMatch, TensorSelection
 from swarmledger.torch.state import (
     Tensors,
-    are_identical,
     copy_to_cpu,
+    get_parameters,
     get_state,
     is_finite,
     map_modules_by_prefix,
     map_parameters_to_state_names,
     map_tensors,
     normalize_name,
+    pause_garbage_collection,
 )
 from swarmledger.torch.streams import ModelReceiver, copy_tensors, offer_tensors
 from swarmledger.torch.tensor_access import ModuleTensors
@@ -93,6 +94,7 @@ class Replica:
                     self.guard.record_committed_model()
                 self.receiver.clear()
 
+    @pause_garbage_collection()
     def load_committed_model(self, restored_names: Collection[str]) -> None:
         """Load the receiver's model. `restored_names` are the local tensors that an earlier process has trained."""
         match = self.selection.match_file(self.receiver.tensors, allow_cast=False)
@@ -144,8 +146,7 @@ class Replica:
             load_tensors(self._module, tensors, allow_resize=True)
 
     def has_committed_model(self) -> bool:
-        tensors = self._shared_tensors.export_tensors()
-        return all(are_identical(tensors[name], value) for name, value in self._match.values.items())
+        return not self._shared_tensors.select_differing_tensors(self._match.values)
 
     @contextmanager
     def hold_committed_state(self) -> Iterator[None]:
@@ -211,6 +212,7 @@ class Replica:
                 tensors |= copy_to_cpu({name: current_tensors[name] for name in names})
             return replace_values(self._module.state_dict(), tensors)
 
+    @pause_garbage_collection()
     def check_tensor_names(self, state: Tensors | None = None) -> None:
         """Raise if the module has lost a tensor of the study, or has gained one since `on_train_begin`."""
         state = get_state(self._module) if state is None else state
@@ -228,14 +230,13 @@ class Replica:
 
     def get_shared_parameters(self) -> Tensors:
         """Return the module's own shared parameters, with the committed model's names."""
-        parameters = {
-            normalize_name(name): item for name, item in self._module.named_parameters(remove_duplicate=False)
-        }
+        parameters = get_parameters(self._module)
         return {key: parameters[name] for key, name in self._match.shared_names.items() if name in parameters}
 
     def get_committed_tensor(self, file_name: str) -> torch.Tensor:
         return self._match.values[self._match.shared_names[file_name]]
 
+    @pause_garbage_collection()
     def export_update(self) -> LazyWeights:
         """Call it on every rank. The result has the committed model's names, and reads the module when it is used."""
         state = self._shared_tensors.export_tensors()
@@ -244,9 +245,9 @@ class Replica:
 
     def broadcast_shared_tensors(self, ranks: RankGroup) -> None:
         with use_mode(self._module, is_training=True):
-            tensors = {name: value.cpu().contiguous() for name, value in self._shared_tensors.export_tensors().items()}
-            self._shared_tensors.load_tensors(ranks.broadcast_tensors(tensors))
+            load_tensors(self._module, ranks.broadcast_tensors(self._shared_tensors.export_tensors), allow_resize=True)
 
+    @pause_garbage_collection()
     def check_update(self) -> str | None:
         """Raise if the script has broken the contract. Return the name of a tensor with a non-finite value."""
         state = get_state(self._module)

@@ -9,16 +9,11 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
-from torch.optim.lr_scheduler import (
-    LRScheduler,
-)
+from torch.optim.lr_scheduler import LRScheduler
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.metric_schedule import (
-    MetricTrack,
-    is_metric_scheduler,
-)
-from swarmledger.torch.optimization import flatten_optimizers
+from swarmledger.torch.metric_schedule import MetricTrack, is_metric_scheduler
+from swarmledger.torch.optimization import flatten_optimizers, get_rates
 from swarmledger.torch.overrides import override_members
 from swarmledger.torch.parameter_groups import (
     AWAITS_SCORE_KEY,
@@ -33,10 +28,7 @@ from swarmledger.torch.parameter_groups import (
     record_loaded_rate,
     set_rate,
 )
-from swarmledger.torch.scheduler_counters import (
-    get_position,
-    list_scheduler_parts,
-)
+from swarmledger.torch.scheduler_counters import get_position, list_scheduler_parts
 from swarmledger.torch.scheduler_watcher import SchedulerWatcher
 from swarmledger.torch.step_track import StepTrack, is_step_scheduler
 
@@ -194,8 +186,8 @@ class StudySchedule:
             group[SCHEDULED_KEY] = True
         for track in self._list_all_tracks():
             track.counters.record_initial_values()
-        self.watcher.scheduled_rates = self._get_rates()
-        self._last_rates = [] if self._tracks else self._get_rates()
+        self.watcher.scheduled_rates = get_rates(self.optimizer)
+        self._last_rates = [] if self._tracks else get_rates(self.optimizer)
 
     def _keep_loaded_reductions(self) -> None:
         """Call at the checkpoint's position.
@@ -236,12 +228,12 @@ class StudySchedule:
         for _, simultaneous_steps in itertools.groupby(steps, key=lambda step: step[0]):
             if self._is_holding:
                 break
-            rates = self._get_rates()
+            rates = get_rates(self.optimizer)
             with self._hide_later_groups(self._get_total_position()):
                 for _, index in simultaneous_steps:
                     self._tracks[index].step_scheduler()
             self._restore_added_rates()
-            if not has_end and any(new < old for new, old in zip(self._get_rates(), rates, strict=True)):
+            if not has_end and any(new < old for new, old in zip(get_rates(self.optimizer), rates, strict=True)):
                 self._hold_rates(rates)
             if all(track.position == track.loaded_position for track in self._tracks):
                 self._keep_loaded_reductions()
@@ -255,9 +247,6 @@ class StudySchedule:
     def _get_groups(self) -> list[dict[str, Any]]:
         groups: list[dict[str, Any]] = self.optimizer.param_groups
         return groups
-
-    def _get_rates(self) -> list[float]:
-        return [float(group["lr"]) for group in self._get_groups()]
 
     def _restart_schedulers(self) -> None:
         """Most schedulers compute a rate from the previous one, which a loaded optimizer state has already decayed."""
@@ -357,7 +346,7 @@ class StudySchedule:
     def _publish_rates(self) -> None:
         """Update what `get_last_lr` returns."""
         for track in self._list_all_tracks():
-            track.scheduler._last_lr = self._get_rates()
+            track.scheduler._last_lr = get_rates(self.optimizer)
 
     def _hold_rates(self, rates: list[float]) -> None:
         self._is_holding = True

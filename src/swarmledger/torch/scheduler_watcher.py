@@ -1,15 +1,15 @@
 """Refuses the schedulers that a script steps by itself beside a `StudySchedule` of the same optimizer."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
-from swarmledger.torch.metric_schedule import (
-    check_unattached_schedulers,
-    create_unattached_error,
-    find_unattached_schedulers,
-)
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.metric_schedule import is_metric_scheduler
+from swarmledger.torch.optimization import find_instances, flatten_optimizers, get_rates
 from swarmledger.torch.overrides import wrap_method
 
 
@@ -30,7 +30,10 @@ class SchedulerWatcher:
         self._searched_round_end: float | None = None
 
     def refuse_unattached_schedulers(self) -> None:
-        self._watch_schedulers(check_unattached_schedulers(self._optimizer, self._list_known_schedulers()))
+        """A replay would undo a plateau scheduler's reductions, so that one is refused at once."""
+        for scheduler in self._watch_unknown_schedulers():
+            if isinstance(scheduler, ReduceLROnPlateau):
+                raise _create_unattached_error(scheduler)
 
     def watch_new_schedulers(self, round_end: float) -> None:
         """A rate that the schedule has not set may stem from a new scheduler. Search at most once per round.
@@ -39,24 +42,35 @@ class SchedulerWatcher:
         """
         if self._needs_search:
             self._needs_search, self._searched_round_end = False, round_end
-            self._watch_schedulers(find_unattached_schedulers(self._optimizer, self._list_known_schedulers()))
+            self._watch_unknown_schedulers()
         elif self.scheduled_rates and round_end != self._searched_round_end:
-            self._needs_search = self._get_rates() != self.scheduled_rates
+            self._needs_search = get_rates(self._optimizer) != self.scheduled_rates
 
-    def _watch_schedulers(self, schedulers: Sequence[object]) -> None:
+    def _watch_unknown_schedulers(self) -> list[Any]:
         @contextmanager
         def check_step(scheduler: object) -> Iterator[None]:
-            rates = self._get_rates()
+            rates = get_rates(self._optimizer)
             yield
-            if self._get_rates() != rates and not self.is_updating:
-                raise create_unattached_error(scheduler)
+            if get_rates(self._optimizer) != rates and not self.is_updating:
+                raise _create_unattached_error(scheduler)
 
+        known_schedulers = self._list_attached_schedulers() + self._watched_schedulers
+        optimizers = flatten_optimizers([self._optimizer])
+        schedulers = [item for item in find_instances(LRScheduler) if getattr(item, "optimizer", None) in optimizers]
+        schedulers = [item for item in schedulers if item not in known_schedulers]
         self._watched_schedulers += schedulers
         for scheduler in schedulers:
             self._overrides.enter_context(wrap_method(scheduler, "step", partial(check_step, scheduler)))
+        return schedulers
 
-    def _list_known_schedulers(self) -> list[object]:
-        return self._list_attached_schedulers() + self._watched_schedulers
 
-    def _get_rates(self) -> list[float]:
-        return [float(group["lr"]) for group in self._optimizer.param_groups]
+def _create_unattached_error(scheduler: object) -> SwarmLedgerError:
+    advice = (
+        "monitor=NAME)"
+        if is_metric_scheduler(scheduler)
+        else "total_steps=N), or if it takes over later, as SWALR does, attach one SequentialLR of both instead"
+    )
+    return SwarmLedgerError(
+        f"{type(scheduler).__name__} shares its optimizer with an attached scheduler, so a restart would undo "
+        f"its changes of the rate; attach it too, with attach_scheduler(scheduler, {advice}"
+    )

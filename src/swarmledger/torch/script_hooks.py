@@ -1,6 +1,5 @@
 """Runs a script's `evaluate_model`, `on_merged_model` and `on_revert` under the callbacks' contract."""
 
-import gc
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -11,6 +10,7 @@ from torch.optim.swa_utils import AveragedModel
 
 from swarmledger.client.update import Metrics
 from swarmledger.torch.evaluation import ModeGuard, preserve_random_state, select_finite_metrics, use_evaluation_mode
+from swarmledger.torch.optimization import find_instances
 from swarmledger.torch.options import FrameworkHooks, ModelHook
 from swarmledger.torch.replica import Replica
 from swarmledger.torch.scopes import ScopeStack
@@ -110,8 +110,7 @@ def _reset_averaged_models(module: torch.nn.Module) -> None:
     def get_shapes(model: torch.nn.Module) -> dict[str, object]:
         return {name: getattr(value, "shape", None) for name, value in model.state_dict().items()}
 
-    candidates = [value for value in gc.get_objects() if AveragedModel in type(value).__mro__]
-    averages = [value for value in candidates if get_shapes(unwrap_model(value.module)) == get_shapes(module)]
-    for average in averages:
-        unwrap_model(average.module).load_state_dict(module.state_dict())
-        average.n_averaged.zero_()
+    for average in find_instances(AveragedModel):
+        if get_shapes(averaged_module := unwrap_model(average.module)) == get_shapes(module):
+            averaged_module.load_state_dict(module.state_dict())
+            average.n_averaged.zero_()

@@ -29,12 +29,14 @@ from swarmledger.torch.shards import ShardGroup
 from swarmledger.torch.state import (
     Tensors,
     are_identical,
+    get_parameters,
     get_state,
     group_aliases,
     is_dense_tensor,
     is_finite,
     map_modules_by_prefix,
     normalize_name,
+    pause_garbage_collection,
     remove_wrapper_components,
 )
 
@@ -62,12 +64,13 @@ class FileMatch(NamedTuple):
 class TensorSelection:
     """The classification of an unwrapped module's state. All names of a tied tensor have the same class."""
 
+    @pause_garbage_collection()
     def __init__(self, module: torch.nn.Module, local_tensors: Patterns, ranks: RankGroup | None = None) -> None:
         self._module = module
         self.shards = ShardGroup(module, ranks)
         self._state = get_state(module)
         self.groups = group_aliases(self._state)
-        parameters = {normalize_name(name): value for name, value in module.named_parameters(remove_duplicate=False)}
+        parameters = get_parameters(module)
         self.parameter_names = parameters.keys() & self._state.keys()
         self.trainable_names = {name for name in self.parameter_names if parameters[name].requires_grad}
         pattern_match = match_patterns(self.groups, local_tensors)

@@ -3,7 +3,7 @@
 import logging
 import os
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Any
 
 from swarmledger.client.client import Client
@@ -39,15 +39,8 @@ def fetch_study_limits(site_directory: str | os.PathLike[str] | None) -> tuple[i
 
     Later values do not count, because a restarted trainer must build the schedule of a running one.
     """
-    client = Client(site_directory)
-    backoff = Backoff()
-    while True:
-        try:
-            status = client.get_status()
-        except SwarmLedgerError as error:
-            backoff.handle_error(error)
-        else:
-            return status["initial_max_rounds"], status["initial_max_steps_per_round"]
+    status = Backoff().retry_call(Client(site_directory).get_status)
+    return status["initial_max_rounds"], status["initial_max_steps_per_round"]
 
 
 class StudySession:
@@ -95,17 +88,8 @@ class StudySession:
         else:
             self.model_round, model_hash = task.round - 1, task.base_model_hash
         new_rounds = range(0) if loaded_round is None else range(loaded_round + 1, self.model_round + 1)
-        plan = RoundPlan(self.model_round, model_hash, follows_revert=any(map(self._is_revert, new_rounds)))
-        if task is None:
-            return plan
-        return replace(
-            plan,
-            round=task.round,
-            config=task.config,
-            max_rounds=task.max_rounds,
-            max_steps=task.max_steps,
-            is_secure=task.is_secure,
-        )
+        settings = () if task is None else (task.round, task.config, task.max_rounds, task.max_steps, task.is_secure)
+        return RoundPlan(self.model_round, model_hash, any(map(self._is_revert, new_rounds)), *settings)
 
     def fetch_site_history(self) -> dict[str, Any]:
         """Return `GET /v1/tensor-catalog`, once the peer knows all rounds up to the model that it has served."""
@@ -154,13 +138,9 @@ class StudySession:
     def fetch_entry(self, round_number: int) -> dict[str, Any]:
         """Return the entry of a committed round. Waits through outages."""
         backoff = Backoff()
-        while True:
-            try:
-                if (entry := self._client.get_entry(round_number)) is not None:
-                    return entry
-                backoff.sleep(f"the peer has not caught up with round {round_number}")
-            except SwarmLedgerError as error:
-                backoff.handle_error(error)
+        while (entry := backoff.retry_call(lambda: self._client.get_entry(round_number))) is None:
+            backoff.sleep(f"the peer has not caught up with round {round_number}")
+        return entry
 
     def _is_revert(self, round_number: int) -> bool:
         return any(change["type"] == "revert" for change in self.fetch_entry(round_number)["changes"])

@@ -1,10 +1,11 @@
 """A module's `state_dict`, under names without the prefixes that wrappers add, and comparisons of its tensors."""
 
 import cmath
+import gc
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
-from contextlib import nullcontext
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, nullcontext
 from typing import Any, TypeGuard, TypeVar
 
 import ml_dtypes
@@ -83,6 +84,11 @@ def get_state(module: torch.nn.Module) -> dict[str, Any]:
     return {normalize_name(key): get_local_tensor(value) for key, value in module.state_dict().items()}
 
 
+def get_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parameter]:
+    """Return the parameters under all their names, without those of wrappers."""
+    return {normalize_name(name): value for name, value in module.named_parameters(remove_duplicate=False)}
+
+
 def _check_members(module: torch.nn.Module) -> None:
     for name, value in (*module.named_modules(), *module.named_parameters()):
         # Their `state_dict` is a collective operation, which could block.
@@ -90,6 +96,16 @@ def _check_members(module: torch.nn.Module) -> None:
             raise SwarmLedgerError(f"{name or 'the model'} is sharded: {SHARDING_REMEDY}")
         if isinstance(value, torch.nn.UninitializedParameter):
             raise SwarmLedgerError(f"{describe_tensor(name)} of a lazy module has no shape; run one forward pass first")
+
+
+@contextmanager
+def pause_garbage_collection() -> Iterator[None]:
+    """A pass over many tensors creates enough temporary objects for several collections of the whole process."""
+    with ExitStack() as stack:
+        if gc.isenabled():
+            stack.callback(gc.enable)
+            gc.disable()
+        yield
 
 
 def map_tensors(function: Callable[[str], Result], tensors: Mapping[str, torch.Tensor]) -> dict[str, Result]:

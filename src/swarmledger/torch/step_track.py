@@ -1,5 +1,6 @@
 """A scheduler that counts steps: its length, its position, and its return to the start."""
 
+import itertools
 import math
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -14,10 +15,8 @@ from torch.optim.lr_scheduler import (
 )
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.metric_schedule import (
-    is_metric_scheduler,
-    record_initial_rates,
-)
+from swarmledger.torch.metric_schedule import is_metric_scheduler, record_initial_rates
+from swarmledger.torch.optimization import get_rates
 from swarmledger.torch.overrides import override_members
 from swarmledger.torch.parameter_groups import record_loaded_rate
 from swarmledger.torch.scheduler_counters import (
@@ -102,15 +101,11 @@ class StepTrack:
         self.counters = SchedulerCounters(scheduler)
         self.loaded_position: int = vars(scheduler).pop(_LOADED_POSITION_ATTRIBUTE, get_position(scheduler))
         """The position of the last loaded checkpoint, until the next `advance`."""
-        for group, rate in zip(scheduler.optimizer.param_groups, getattr(scheduler, "_last_lr", ()), strict=False):
-            # The script has loaded the optimizer from the same checkpoint.
-            if self.loaded_position > 0 and group["lr"] == rate:
-                record_loaded_rate(group)
         groups = scheduler.optimizer.param_groups
-        rates = zip(groups, getattr(scheduler, "_last_lr", ()), strict=False)
-        # The script has loaded the optimizer, and not the scheduler.
-        if not self.loaded_position and any(group["lr"] != rate for group, rate in rates):
-            for group in groups:
+        matches = [group["lr"] == rate for group, rate in zip(groups, getattr(scheduler, "_last_lr", ()), strict=False)]
+        # The script has loaded the optimizer from the scheduler's checkpoint, or without the scheduler.
+        if self.loaded_position > 0 or (self.loaded_position == 0 and not all(matches)):
+            for group in itertools.compress(groups, matches) if self.loaded_position else groups:
                 record_loaded_rate(group)
 
     def get_scale(self, has_end: bool) -> float:
@@ -151,4 +146,4 @@ def _reset_position(scheduler: Any, sets_rate: bool, wrappers: Sequence[object] 
             scheduler.T_i, scheduler.T_cur = scheduler.T_0, 0
         if sets_rate:
             scheduler._initial_step()
-    scheduler._last_lr = [float(group["lr"]) for group in scheduler.optimizer.param_groups]
+    scheduler._last_lr = get_rates(scheduler.optimizer)

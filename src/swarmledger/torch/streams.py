@@ -34,7 +34,14 @@ from swarmledger.torch.host_buffers import (
 from swarmledger.torch.loading import map_plain_tensors
 from swarmledger.torch.selection import TensorSelection
 from swarmledger.torch.shards import ShardGroup, StateNames
-from swarmledger.torch.state import Tensors, convert_to_array, convert_to_tensor, get_state, map_tensors
+from swarmledger.torch.state import (
+    Tensors,
+    convert_to_array,
+    convert_to_tensor,
+    get_state,
+    map_tensors,
+    pause_garbage_collection,
+)
 from swarmledger.torch.termination import defer_signals
 
 _ALIGNMENT_BYTES = 64
@@ -85,6 +92,7 @@ class ModelReceiver:
     def clear(self) -> None:
         self.tensors, self.overwritten_names, self._buffers = {}, {}, []
 
+    @pause_garbage_collection()
     def _allocate_tensors(self, specs: Sequence[TensorSpec], state_names: StateNames) -> None:
         shard_names = self._shards.whole_shapes.keys()
         state = get_state(self._module) if shard_names else {}

@@ -15,7 +15,7 @@ from swarmledger.merge.schema import describe_tensor
 from swarmledger.torch.dtensors import get_local_tensor, is_dtensor
 from swarmledger.torch.host_buffers import view_bytes
 from swarmledger.torch.loading import load_tensors
-from swarmledger.torch.state import Tensors, get_state, is_dense_tensor, map_tensors, normalize_name
+from swarmledger.torch.state import Tensors, are_identical, get_state, is_dense_tensor, map_tensors, normalize_name
 
 _SAMPLE_LENGTH = 16
 # A contiguous sample is several times faster to copy, which matters only beside the step of a small tensor.
@@ -84,6 +84,11 @@ class ModuleTensors:
         if _identify_locations(locations) != _identify_locations(self._locations):
             self._locations, self._sampler, self._partial_names = locations, _Sampler(locations), None
         return tensors
+
+    def select_differing_tensors(self, values: Tensors) -> Tensors:
+        tensors = self.locate_tensors()
+        results = map_tensors(lambda name: are_identical(tensors[name], values[name]), tensors)
+        return {name: value for name, value in tensors.items() if not results[name]}
 
     def load_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
         load_tensors(self._module, tensors, allow_resize=True)

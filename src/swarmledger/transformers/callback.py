@@ -17,16 +17,10 @@ except ModuleNotFoundError as error:
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
-from swarmledger.torch.frameworks import FrameworkAdapter
+from swarmledger.torch.frameworks import FrameworkAdapter, is_reverted, select_best_key
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.options import CallbackOptions
-from swarmledger.torch.overrides import (
-    override_members,
-    replace_class,
-    skip_repeated_calls,
-    wrap_method,
-)
-from swarmledger.torch.reverts import is_reverted, select_best_key
+from swarmledger.torch.overrides import override_members, replace_class, skip_repeated_calls, wrap_method
 from swarmledger.torch.state import SHARDING_REMEDY
 from swarmledger.torch.step_track import save_configuration
 from swarmledger.transformers.events import EventDispatcher, hide_evaluation
