@@ -11,33 +11,37 @@ from typing import Any
 
 from swarmledger import tuning
 from swarmledger.errors import RequestError
-from swarmledger.ledger.commands.approvals import ApprovalTable, has_capacity
-from swarmledger.ledger.commands.conflicts import (
-    find_incompatibility,
-    is_combination_valid,
-    is_contradiction,
-    list_omitted_retention_keys,
-)
-from swarmledger.ledger.commands.records import ChangeApprovals, CommandState
+from swarmledger.ledger.commands.approvals import ApprovalTable
+from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.governance import (
     Change,
-    MembershipChange,
     Proposal,
     Revert,
     SetSettings,
-    apply_proposal,
     compute_proposal_id,
     count_required_approvals,
     is_in_effect,
 )
 from swarmledger.ledger.members import normalize_name
-from swarmledger.ledger.secure_mode import check_mode_separation
-from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.settings import normalize_numbers
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.views import describe_change
+from swarmledger.peer.approval_checks import (
+    check_capacity,
+    check_compatibility,
+    check_corrections_size,
+    check_proposal,
+    check_replaced_retention,
+    check_target,
+    check_unfinished,
+    find_site_incompatibility,
+    has_ended,
+    list_minority_ids,
+    needs_proposal,
+    select_compatible_numbers,
+)
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import (
     read_entry,
@@ -52,10 +56,6 @@ from swarmledger.protocol.changes import REPETITION_REASON, describe_pruned_targ
 from swarmledger.protocol.messages import DeferralRequest
 from swarmledger.protocol.proposals import PendingProposals, is_unsupported, list_proposal_ids, needs_repetition
 from swarmledger.transport.rpc import RpcError
-
-_MAX_CORRECTION_BYTES = 256 * 1024
-_MAX_TOTAL_CORRECTION_BYTES = 32 * 1024 * 1024
-"""A checkpoint has every member's corrections, and must fit into a frame."""
 
 
 def find_member(peer: Peer, name: str, replacement_key: Key | None = None) -> tuple[str, Key]:
@@ -117,21 +117,21 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
         await _require_format_3_entries(peer, change)
         proposal = pending.select_proposal(change)
         proposal_id = compute_proposal_id(history.state.study_id, proposal)
-        if _needs_proposal(peer, proposal_id, proposal):
+        if needs_proposal(peer, proposal_id, proposal):
             replaced |= await _approve_if_compatible(peer, proposal)
             if _is_applied(peer, proposal_id):
                 return _describe_state(peer, proposal_id, replaced)
-            if not _has_ended(peer, proposal):
-                _check_target(peer, change)
+            if not has_ended(peer, proposal):
+                check_target(peer, change)
                 return _describe_state(peer, proposal_id, replaced)
             continue
         if not history.state.is_finished:
             replaced |= await _confirm_change(peer, change)
-        if pending.select_proposal(change) == proposal and not _needs_proposal(peer, proposal_id, proposal):
+        if pending.select_proposal(change) == proposal and not needs_proposal(peer, proposal_id, proposal):
             applied_id = _find_applied_id(peer, change)
             if not (proposal.generation or replaced):
                 # No entry has changed its subjects, so the request repeats nothing.
-                _check_proposal(peer, Proposal(change, 0))
+                check_proposal(peer, Proposal(change, 0))
             return {**_describe_state(peer, applied_id or proposal_id, replaced), "state": "applied"}
 
 
@@ -142,7 +142,7 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
     _check_may_approve(peer)
     proposal = (peer.pending.ended | peer.pending.proposals)[proposal_id]
     await _require_format_3_entries(peer, proposal.change)
-    if not _has_ended(peer, proposal):
+    if not has_ended(peer, proposal):
         if proposal_id not in peer.pending.proposals:
             raise RequestError("not_found", f"every approval of proposal {proposal_id.hex()} is withdrawn")
         if needs_repetition(peer.history, proposal):
@@ -150,14 +150,14 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
             proposal_id = compute_proposal_id(peer.history.state.study_id, proposal)
         replaced = await _approve_if_compatible(peer, proposal)
     if not _is_applied(peer, proposal_id):
-        _check_unfinished(peer)
-        if _has_ended(peer, proposal):
+        check_unfinished(peer)
+        if has_ended(peer, proposal):
             raise RequestError(
                 "invalid_proposal",
                 f"proposal {proposal_id.hex()} is superseded, because an entry has changed its subject; "
                 "`swarmledger proposal list` shows the pending ones",
             )
-        _check_target(peer, proposal.change)
+        check_target(peer, proposal.change)
     return _describe_state(peer, proposal_id, replaced)
 
 
@@ -167,10 +167,10 @@ async def approve_all_proposals(peer: Peer) -> dict[str, list[str]]:
     await wait_for_leader_log(peer)
     history, pending = peer.history, peer.pending
     proposals = {} if history.state.is_finished else dict(pending.proposals)
-    if _select_compatible_numbers(peer, pending, proposals):
+    if select_compatible_numbers(peer, pending, proposals):
         await _change_approvals(
             peer,
-            lambda base: ChangeApprovals(approved_numbers=_select_compatible_numbers(peer, base, proposals)),
+            lambda base: ChangeApprovals(approved_numbers=select_compatible_numbers(peer, base, proposals)),
             proposals,
         )
     own_proposals = pending.select_approved_by(peer.key)
@@ -281,37 +281,17 @@ async def _confirm_change(peer: Peer, change: Change) -> dict[bytes, Proposal]:
     """Commit a command even if no approval contradicts `change`, because that of a failed request may be in flight."""
 
     def create_operation(pending: PendingProposals) -> ChangeApprovals:
-        _check_replaced_retention(peer, pending, change)
+        check_replaced_retention(peer, pending, change)
         return ChangeApprovals(confirmed=(change,))
 
     return await _change_approvals(peer, create_operation)
 
 
-def _select_compatible_numbers(
-    peer: Peer, pending: PendingProposals, proposal_ids: Collection[bytes]
-) -> tuple[int, ...]:
-    """Return those that are still pending, and that this site approves or that conflict with no pending proposal."""
-    configuration = peer.history.state.configuration
-    changes = [proposal.change for proposal in pending.proposals.values()]
-    is_valid = is_combination_valid(configuration, changes)
-
-    def is_conflicting(change: Change) -> bool:
-        is_incompatible = not is_valid and find_incompatibility(configuration, change, changes)
-        return bool(is_incompatible or is_unsupported(change) or _find_contradiction(peer, change, pending.proposals))
-
-    return tuple(
-        pending.numbers[proposal_id]
-        for proposal_id, proposal in pending.proposals.items()
-        if proposal_id in proposal_ids and not needs_repetition(peer.history, proposal)
-        if peer.key in pending.approvers[proposal_id] or not is_conflicting(proposal.change)
-    )
-
-
 async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, Proposal]:
     def create_operation(pending: PendingProposals) -> ChangeApprovals:
-        _check_capacity(pending, proposal_id, proposal.change)
-        _check_compatibility(peer, pending, proposal, leader_deferred_ids)
-        _check_replaced_retention(peer, pending, proposal.change)
+        check_capacity(pending, proposal_id, proposal.change)
+        check_compatibility(peer, pending, proposal, leader_deferred_ids)
+        check_replaced_retention(peer, pending, proposal.change)
         return ChangeApprovals((proposal,))
 
     proposal_id = compute_proposal_id(peer.history.state.study_id, proposal)
@@ -327,9 +307,9 @@ async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, 
     if not _is_applied(peer, proposal_id):
         # A removal since the request has ended this site's approval.
         require_membership(peer)
-        if not _has_ended(peer, proposal):
+        if not has_ended(peer, proposal):
             # Other sites' commands may have preceded this one.
-            _check_capacity(peer.pending, proposal_id, proposal.change)
+            check_capacity(peer.pending, proposal_id, proposal.change)
     return replaced
 
 
@@ -345,10 +325,10 @@ async def _await_final_merge(peer: Peer) -> None:
 
 async def _fetch_deferred_ids(peer: Peer, proposal: Proposal) -> list[bytes] | None:
     """Return the leader's deferred proposals if the answer may depend on them, or None if this peer knows them."""
-    leader, minority_ids = peer.replica.election.expected_leader, _list_minority_ids(peer, peer.pending)
+    leader, minority_ids = peer.replica.election.expected_leader, list_minority_ids(peer, peer.pending)
     if peer.history.state.members.group_count == 1 or leader == peer.key:
         return None
-    if not minority_ids or _find_incompatibility(peer, peer.pending, proposal, ()) is None:
+    if not minority_ids or find_site_incompatibility(peer, peer.pending, proposal, ()) is None:
         return []
     try:
         async with asyncio.timeout(peer.replica.detector.timeout_seconds):
@@ -370,7 +350,7 @@ async def _change_approvals(
         nonlocal replaced
         pending, table = PendingProposals(peer.history, state.command_state), ApprovalTable(state)
         table.change_approvals(peer.key, operation := create_operation(pending))
-        _check_corrections_size(peer, state.command_state, result := table.create_state())
+        check_corrections_size(peer, state.command_state, result := table.create_state())
         kept_numbers = {item.number for item in result.proposals if peer.key in item.approvers}
         own_proposals = pending.select_approved_by(peer.key)
         replaced = {key: item for key, item in own_proposals.items() if pending.numbers[key] not in kept_numbers}
@@ -381,125 +361,6 @@ async def _change_approvals(
 
     await peer.commands.submit_command(create_checked_operation, is_obsolete)
     return replaced
-
-
-def _check_corrections_size(peer: Peer, previous: CommandState, result: CommandState) -> None:
-    """A request that does not enlarge the corrections, such as a withdrawal, is always accepted."""
-    max_bytes = min(_MAX_CORRECTION_BYTES, _MAX_TOTAL_CORRECTION_BYTES // len(peer.history.state.members))
-    previous_count, byte_count = (
-        len(encode_value(dict(item.corrections).get(peer.key))) for item in (previous, result)
-    )
-    if byte_count > max(max_bytes, previous_count):
-        raise RequestError(
-            "too_many_requests",
-            f"this site's corrections and the proposals that they replace would take {byte_count} bytes, and the "
-            f"limit is {max_bytes}; its approvals still count, so first run `swarmledger proposal withdraw`",
-        )
-
-
-def _check_capacity(pending: PendingProposals, proposal_id: bytes, change: Change) -> None:
-    if proposal_id not in pending.proposals and not has_capacity(count := len(pending.proposals), change):
-        raise RequestError("too_many_requests", f"{count} proposals are pending; approve or withdraw some first")
-
-
-def _needs_proposal(peer: Peer, proposal_id: bytes, proposal: Proposal) -> bool:
-    """Refuse an invalid change. One that is in effect needs a proposal only to end a contradicting, approved one."""
-    state, pending, change = peer.history.state, peer.pending, proposal.change
-    try:
-        is_redundant = not isinstance(change, Revert) and is_in_effect(state.configuration, state.model_hash, change)
-    except LedgerError as error:
-        raise RequestError("invalid_proposal", str(error)) from error
-    if is_redundant:
-        other_id = _find_contradiction(peer, change, pending.approved)
-        if state.is_finished or not (other_id or proposal_id in pending.proposals):
-            return False
-        if other_id and isinstance(change, MembershipChange):
-            raise RequestError(
-                "invalid_proposal",
-                f"the approved proposal {other_id.hex()} is about to change this member; withdraw its approvals with "
-                "`swarmledger proposal withdraw`",
-            )
-    _check_proposal(peer, proposal)
-    return True
-
-
-def _check_proposal(peer: Peer, proposal: Proposal) -> None:
-    state, change = peer.history.state, proposal.change
-    _check_target(peer, change)
-    _check_unfinished(peer)
-    try:
-        if isinstance(change, Revert) and change.model_hash == state.model_hash:
-            raise LedgerError(f"the study already has the model of round {change.round}")
-        configuration = apply_proposal(state.configuration, proposal)
-        check_mode_separation(peer.history, change, state.model_hash)
-        if isinstance(change, SetSettings):
-            check_proposal_placement(change.values, configuration.settings)
-    except LedgerError as error:
-        raise RequestError("invalid_proposal", str(error)) from error
-
-
-def _list_minority_ids(peer: Peer, pending: PendingProposals) -> list[bytes]:
-    """Return the IDs of the other members' own removals that neither this site nor a majority approves."""
-    return [key for key in pending.approved if peer.key not in pending.approvers[key] and not pending.has_majority(key)]
-
-
-def _find_incompatibility(
-    peer: Peer, pending: PendingProposals, proposal: Proposal, ignored_ids: Collection[bytes]
-) -> str | None:
-    state = peer.history.state
-    proposals = pending.approved | pending.select_approved_by(peer.key)
-    if compute_proposal_id(state.study_id, proposal) in proposals or _has_ended(peer, proposal):
-        return None
-    others = [item.change for key, item in proposals.items() if key not in ignored_ids]
-    return find_incompatibility(state.configuration, proposal.change, others)
-
-
-def _check_compatibility(
-    peer: Peer, pending: PendingProposals, proposal: Proposal, leader_deferred_ids: list[bytes] | None
-) -> None:
-    """Refuse what would be refused after the approved changes and this site's. It would wait, and apply much later."""
-    # One member's deferred removal of itself must not veto a majority's change.
-    if ignored_ids := set(_list_minority_ids(peer, pending)):
-        ignored_ids &= set(peer.list_deferred_ids() if leader_deferred_ids is None else leader_deferred_ids)
-    if reason := _find_incompatibility(peer, pending, proposal, ignored_ids):
-        raise RequestError(
-            "invalid_proposal",
-            f"after the pending changes that are approved or have this site's approval, {reason}; "
-            "`swarmledger proposal list` shows them, and `swarmledger proposal withdraw` withdraws one",
-        )
-
-
-def _check_replaced_retention(peer: Peer, pending: PendingProposals, change: Change) -> None:
-    """A request replaces whole approvals. It cannot show whether their other keys still hold, and pruning is final."""
-    for proposal_id, proposal in pending.select_approved_by(peer.key).items():
-        if keys := list_omitted_retention_keys(peer.history.state.settings, proposal.change, change):
-            raise RequestError(
-                "invalid_proposal",
-                f"this would replace this site's approval of proposal {proposal_id.hex()}, and could prune models "
-                f"without its {', '.join(keys)}; that approval still counts, so repeat the request with a value for "
-                "each of those keys, or first run `swarmledger proposal withdraw`",
-            )
-
-
-def _check_target(peer: Peer, change: Change) -> None:
-    if isinstance(change, Revert) and is_target_pruned(peer.history, change.round):
-        raise RequestError("invalid_proposal", describe_pruned_target(change.round))
-
-
-def _check_unfinished(peer: Peer) -> None:
-    if (state := peer.history.state).is_finished:
-        message = f"the study finished with round {state.round}; see `swarmledger genesis --continue-from`"
-        raise RequestError("invalid_proposal", message)
-
-
-def _has_ended(peer: Peer, proposal: Proposal) -> bool:
-    state = peer.history.state
-    return state.is_finished or proposal.generation < state.configuration.get_generation(proposal.change)
-
-
-def _find_contradiction(peer: Peer, change: Change, proposals: dict[bytes, Proposal]) -> bytes | None:
-    settings = peer.history.state.settings
-    return next((key for key, other in proposals.items() if is_contradiction(settings, change, other.change)), None)
 
 
 def _find_applied_id(peer: Peer, change: Change) -> bytes | None:
@@ -550,7 +411,7 @@ def _describe_state(peer: Peer, proposal_id: bytes, replaced_ids: Collection[byt
         state = "applied"
     elif proposal_id in pending.approved:
         state = "approved"
-    elif proposal_id in pending.ended and _has_ended(peer, pending.ended[proposal_id]):
+    elif proposal_id in pending.ended and has_ended(peer, pending.ended[proposal_id]):
         state = "superseded"
     else:
         state = "pending" if proposal_id in pending.proposals else "withdrawn"
