@@ -52,11 +52,19 @@ So the roofline on one machine is about 4 s for a setting and 5.6 s for 50 propo
 - The leader waits for a gap of 0.3 ms per member between commands, and at most 5 ms per member. A single request waits only for the gap, where the first version waited 1 ms per member.
 - `cluster approve` sends all requests at once. It waits 120 s instead of 30, which is the likely cause of the 401 failures.
 
-**The gain of both is not measured.** Signatures of evaluations alone add 91 ms per peer and round. To get below 10% of a round that costs less than 0.9 s per peer, commands need attestations like those of update headers, which are not built.
+Both together, with the rules for large studies, in three alternating runs of `950 50 idle` on an idle machine:
+
+| Seconds until all have approved | dd512f1f | 064f1d52 |
+|---|---|---|
+| A setting | 23.5, 20.4, 21.9 | 19.3, 14.7, 19.1 |
+| 50 joins | 33.4, 24.4, 24.3 | 18.9, 21.7, 15.1 |
+| 50 removals | 37.0; two runs reached the limit of 190 s | 23.0, 15.5, 32.1 |
+
+All 950 requests succeeded in each. **The target of 5 s is missed on one machine.** Signatures of evaluations alone add 91 ms per peer and round. To get below 10% of a round that costs less than 0.9 s per peer, commands need attestations like those of update headers, which are not built.
 
 ## Wrong guesses
 
-- The commit of a command seemed to put it on a majority. An entry that grows 3 members to 6 is committed by 2, and a sleep in the test hid that. A request in such an entry now waits for the next members' phase 1. A command of an earlier decision in that round is as durable as the entry: until the joiners have fetched it, only the former majority is certain to hold it.
+- The commit of a command seemed to put it on a majority. An entry that grows 3 members to 6 is committed by 2, and a sleep in the test hid that. A request in such an entry now waits for the next members' phase 1. A command of an earlier decision in that round was first left on the former majority until the joiners had fetched the entry, which was weaker than 0.4.0. Learners follow the decisions anyway, so the leader now counts a next member as ready only if it has the open round's last one. While only that is missing, new commands wait as they do for a sealed merge, so they cannot starve the change. This only restricts what a leader proposes, and no rule of the voters changes.
 - Format 5 first kept accepting approvals outside commands, because the tests' ledgers used them. Such an approval could count after the log had withdrawn it.
 - A new disk of a finished study acknowledged a score before a decision had recorded the disk. With the other members stopped, it refused reads after a reboot. The request now waits for that decision.
 - A setting was accepted after a member's own removal, which makes it invalid. An outdated follower was suspected, and requests now catch up with the leader first. The test failed anyway: approvals had become faster than the members' verification of their models, so the removal was still deferred.

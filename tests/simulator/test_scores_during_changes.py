@@ -1,6 +1,7 @@
 """A score that is acknowledged around a change of the members is on a majority of the next members."""
 
 import asyncio
+import contextlib
 import functools
 import math
 from unittest import mock
@@ -106,5 +107,37 @@ def test_score_in_the_entry_of_a_change_is_acknowledged_once_the_next_majority_h
         members = scorer.peer.history.state.members
         holders = [site for site in study.sites if site.key in members and get_score(site.peer, scorer) == 0.3]
         assert len(holders) >= members.majority
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=3)
+
+
+@pytest.mark.parametrize("are_scores_continuous", [False, True])
+def test_change_waits_until_the_next_majority_has_the_decisions_of_its_round(are_scores_continuous):
+    async def report_scores(site):
+        while len(site.peer.history.state.members) == 3:
+            await report_score(site, 0.5)
+
+    async def run_scenario(study):
+        await open_round(study)
+        founders, joiners, scorer = study.sites[:3], study.sites[3:], study.sites[2]
+        entry_builder.select_changes = functools.partial(select_changes, allows_membership=False)
+        for joiner in joiners:
+            await propose_at_sites(study, founders, AddMember(joiner.member))
+            start_joiner(study, joiner)
+        await asyncio.sleep(10)
+        await open_round(study)
+        with contextlib.ExitStack() as stack:
+            for joiner in joiners:
+                stack.enter_context(mock.patch.object(joiner.peer.replica.replication, "advance_replication"))
+            await study.loop.start_task(scorer.process, report_score(scorer, 0.3))
+            if are_scores_continuous:
+                study.loop.start_task(founders[0].process, report_scores(founders[0]))
+            entry_builder.select_changes = select_changes
+            open_round_number = scorer.peer.history.state.round + 1
+            await asyncio.sleep(6)
+            holders = [site for site in study.sites if get_score(site.peer, scorer) == 0.3]
+            assert holders == founders and len(study.members) == len(founders)
+        await wait_until(study, lambda: len(study.members) == len(study.sites), "the additions")
+        assert study.sites[0].peer.history.state.round <= open_round_number
 
     assert_scenario_passes(run_scenario, 3, joiner_count=3)

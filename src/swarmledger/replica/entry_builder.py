@@ -32,7 +32,10 @@ from swarmledger.replica.reachability import ReachabilityMonitor
 
 
 class EntryBuilder:
-    """Serves one ballot. It changes the members only once a majority of the next set holds the entry's model."""
+    """Serves one ballot.
+
+    It changes the members only once a majority of the next set holds the entry's model and the round's commands.
+    """
 
     def __init__(
         self,
@@ -63,6 +66,8 @@ class EntryBuilder:
         self._unseen_keys = list(history.state.members.keys)
         self._reachability = ReachabilityMonitor(self._detector, environment.has_route)
         self._handover_started_at: float | None = None
+        self._is_storing_model = False
+        """Whether the handover waits for the model, and not only for the last decision."""
         self._revert_started_at: float | None = None
         self._claims_seen_at: float | None = None
         self._entry_ready_at: float | None = None
@@ -157,7 +162,10 @@ class EntryBuilder:
         self._claims_seen_at = (self._claims_seen_at or now) if claims else None
         are_claims_due = claims and (self.is_all_member or now - (self._claims_seen_at or now) >= detector.tick_seconds)
         due_at = self._commands.get_due_time()
-        if self.planner.plan.updates and self._handover_started_at is None:
+        is_entry_imminent = (
+            self.planner.plan.updates if self._handover_started_at is None else not self._is_storing_model
+        )
+        if is_entry_imminent:
             delay_seconds = tuning.SEALED_COMMAND_DELAY_TIMEOUTS * detector.timeout_seconds
             due_at = max(due_at, self._commands.get_first_arrival() + delay_seconds)
         if self._commands.is_round_full or not (are_claims_due or now >= due_at):
@@ -242,7 +250,10 @@ class EntryBuilder:
         select_model_changes = functools.partial(select_changes, revert=revert, model_hash=model.model_hash)
         changes = select_model_changes(self._history, pending, statuses)
         holders = {key: status for key, status in statuses.items() if model.model_hash in status.model_hashes}
-        if changes.changes_members and not has_voting_majority(changes.configuration.members, holders):
+        current_holders = {key: status for key, status in holders.items() if status.voter.position == state.position}
+        next_members = changes.configuration.members
+        if changes.changes_members and not has_voting_majority(next_members, current_holders):
+            self._is_storing_model = not has_voting_majority(next_members, holders)
             self.required_model, self._handover_started_at = model, self._handover_started_at or now
             min_seconds = tuning.MIN_HANDOVER_TIMEOUTS * self._detector.timeout_seconds
             wait_seconds = max(state.settings.round_interval_seconds, min_seconds)
