@@ -15,6 +15,7 @@ import contextlib
 import json
 import statistics
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -43,12 +44,13 @@ _STEP_SCALE = 1e-3
 _MAX_STEP_ERROR = 0.1
 _TIMEOUT_SECONDS = 900
 _ALONE_ROUND_COUNT = 5
-_IDLE_SAMPLE_SECONDS = 20
+_IDLE_SAMPLE_SECONDS = 32
 
 
 class RoundResult(NamedTuple):
     commit_seconds: float
     merged_count: int
+    exclusion_reasons: list[str]
 
 
 def create_weights(byte_count: float, seed: int) -> np.ndarray:
@@ -119,14 +121,17 @@ class Sweep:
         base_hashes = dict(
             zip(all_sites, map_sites(lambda site: site.get_entry(number - 1)["model_hash"], all_sites), strict=True)
         )
-        started_at = time.monotonic()
+        start_times: list[float] = []
+        barrier = threading.Barrier(len(all_sites), lambda: start_times.append(time.monotonic()))
 
         def submit_update(site: Site) -> RoundResult:
+            barrier.wait()
             site.put_update(number, self._bodies[site.name], base_model_hash=base_hashes[site], sample_count=1)
             entry = wait_until(
                 lambda: site.request("GET", f"/v1/rounds/{number}?wait=30", None, 60), "the commit", _TIMEOUT_SECONDS
             )
-            return RoundResult(time.monotonic() - started_at, len(entry["updates"]))
+            reasons = [item["reason"] for item in entry["excluded"]]
+            return RoundResult(time.monotonic() - start_times[0], len(entry["updates"]), reasons)
 
         results = map_sites(submit_update, all_sites)
         return [min(results[index : index + self._site_count]) for index in range(0, len(results), self._site_count)]
@@ -201,6 +206,7 @@ def measure_concurrent(sites: list[Site], arguments: argparse.Namespace) -> dict
         "first_commit_seconds": [min(results).commit_seconds for results in rounds],
         "last_commit_seconds": last_seconds,
         "inclusion": statistics.mean(result.merged_count / len(sites) for results in rounds for result in results),
+        "exclusions": [reason for results in rounds for result in results for reason in result.exclusion_reasons],
         "median_ratio": statistics.median(last_seconds[1:]) / link_seconds,
     }
 
@@ -236,6 +242,7 @@ def measure_mixed(sites: list[Site], arguments: argparse.Namespace) -> dict[str,
         "shared_round_count": len(shared),
         "large_seconds": [result.commit_seconds for result in large_results],
         "inclusion": statistics.mean(result.merged_count / len(sites) for result in (*alone, *shared, *large_results)),
+        "max_ratio": max(shared_seconds) / statistics.median(alone_seconds),
         "median_ratio": statistics.median(shared_seconds) / statistics.median(alone_seconds),
     }
 
@@ -255,6 +262,8 @@ def measure_idle(sites: list[Site], arguments: argparse.Namespace) -> dict[str, 
 
     base_cost = sample_cost()
     sweep = Sweep(sites, "idle", study_count, 1e5 * arguments.scale, max_rounds=1)
+    # A study sleeps after two failure timeouts without a change.
+    time.sleep(_IDLE_SAMPLE_SECONDS)
     costs = {"idle": sample_cost()}
     sweep.prepare_round()
     sweep.run_round()
