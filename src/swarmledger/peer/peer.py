@@ -359,7 +359,8 @@ class Peer:
         self.data.masking_keys.advance_rotation(is_needed=self._needs_masking_key())
         self.removal_readiness.follow_approvals()
         self.maintenance.start_writeback(is_round_busy=self.data.is_busy)
-        if lag_seconds is not None or self._maintained_round != self.history.state.round:
+        is_job_due = lag_seconds is not None and replica.idleness.take_job_turn(self.now)
+        if is_job_due or self._maintained_round != self.history.state.round:
             self._start_background_jobs()
         return self._finish_step(-math.inf if lag_seconds is None else None)
 

@@ -12,6 +12,8 @@ from swarmledger import tuning
 from swarmledger.ledger.history import History
 from swarmledger.protocol.failure_detector import FailureDetector
 
+_JOB_INTERVAL_SLEEPS = 7.5
+
 
 class IdleMonitor:
     def __init__(self, history: History, detector: FailureDetector) -> None:
@@ -20,7 +22,7 @@ class IdleMonitor:
         self._detector = detector
         self._version = -1
         self._active_at = math.inf
-        self._idle_at = -math.inf
+        self._idle_at = self._jobs_started_at = -math.inf
 
     @property
     def is_enabled(self) -> bool:
@@ -35,6 +37,13 @@ class IdleMonitor:
         """A sleeping peer's link needs no keepalive between two heartbeats, and gets time to wake."""
         timeout_seconds = self._detector.timeout_seconds
         return timeout_seconds + 2 * self.sleep_seconds * (now < self._idle_at + timeout_seconds)
+
+    def take_job_turn(self, now: float) -> bool:
+        """Return whether this tick starts the disk's periodic jobs, which cost a sleeping peer more than its tick."""
+        if self.is_sleeping and now < self._jobs_started_at + _JOB_INTERVAL_SLEEPS * self.sleep_seconds:
+            return False
+        self._jobs_started_at = now
+        return True
 
     def update_state(self, has_work: bool, now: float) -> bool:
         """Call at the start of each step. Return whether a heartbeat is due at once."""
