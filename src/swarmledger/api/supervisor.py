@@ -186,7 +186,9 @@ class StudySupervisor:
 
     async def _follow_directories(self) -> None:
         while True:
-            catalog, is_recovered = get_catalog(self.root), self.root.replica.quorum.is_recovered
+            # A former member's ledger has ended, and it never catches up with a majority again.
+            catalog = get_catalog(self.root)
+            is_recovered = self.root.replica.quorum.is_recovered or has_left_study(self.root)
             async with self.consent.lock:
                 await self._update_runners()
                 if is_recovered:
