@@ -8,12 +8,12 @@ from collections.abc import Callable
 from typing import Any
 
 from swarmledger.archive.model_store import ModelStore
+from swarmledger.merge import checksums
 from swarmledger.peer.driver import Driver
 from swarmledger.planning.prediction import ListPredictor
 from swarmledger.round import inputs
 from swarmledger.storage.extents import ExtentAllocator
 from swarmledger.storage.scratch import ChunkHandle, Scratch
-from swarmledger.transfer import decoding
 from swarmledger.transfer.assembly import ModelAssembly
 
 
@@ -43,7 +43,7 @@ def delete_read_back_check() -> None:
 def delete_download_digest_check() -> None:
     """The read-back compares the same digests, so it has to go too."""
     delete_read_back_check()
-    _replace_attribute(decoding, "hash_chunks", lambda chunks: [_AnyDigest()] * len(chunks))
+    _replace_attribute(checksums, "hash_chunks", lambda chunks: [_AnyDigest()] * len(chunks))
 
 
 def delete_update_origin_check() -> None:

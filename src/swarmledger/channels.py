@@ -21,25 +21,19 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from blake3 import blake3
-
 IS_SUPPORTED = sys.platform == "linux"
 SOCKET_DIRECTORY_NAME = "handover"
-OPEN_PATH = "/v1/trainer/channels/2"
+OPEN_PATH = "/v1/trainer/channels/3"
 """It ends with the version of this protocol, so that a client and a peer of different versions use HTTP bodies."""
 CHANNEL_HEADER = "X-Channel"
 UPDATE_LENGTH_HEADER = "X-Update-Length"
 HEADER_DIGEST_HEADER = "X-Header-Digest"
 SLOT_COUNT = 2
 BLOCK_MESSAGE = struct.Struct("=QI32s")
-"""A block's offset in the update, its length and its digest."""
+"""A block's offset in the update, its length and its checksum (`merge/checksums.py`)."""
 ACKNOWLEDGEMENT = b"a"
 DESCRIPTOR_MESSAGE = b"d"
 CONNECT_TIMEOUT_SECONDS = 10.0
-
-
-def compute_digest(block: bytes | memoryview) -> bytes:
-    return blake3(block).digest()
 
 
 def create_socket() -> socket.socket:

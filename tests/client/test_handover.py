@@ -20,6 +20,7 @@ from swarmledger import Client, channels, tuning
 from swarmledger.client import handover, http, model
 from swarmledger.client.http import ApiConnection, HttpStatusError
 from swarmledger.client.update import encode_weights
+from swarmledger.merge.checksums import compute_checksums
 from tests.faults.test_stored_models import start_with_patch
 from tests.support.cluster import wait_until
 
@@ -257,17 +258,16 @@ def test_damaged_file_is_repaired_and_never_returned(create_cluster, offset):
 
 
 def test_peer_signs_no_block_that_changed_after_the_trainer_sent_it(peer, monkeypatch):
-    """The slot gets other finite values between the trainer's digest and the peer's copy."""
+    """The slot gets other finite values between the trainer's checksum and the peer's copy."""
     parts = encode_weights(add_step(create_weights()))[1]
-    compute_digest = channels.compute_digest
 
-    def hash_and_overwrite(block):
-        digest = compute_digest(block)
-        block[0] ^= block != parts[0]
-        return digest
+    def sum_and_overwrite(blocks):
+        checksums = compute_checksums(blocks)
+        blocks[0][0] ^= blocks[0] != parts[0]
+        return checksums
 
     with monkeypatch.context() as patch, pytest.raises(HttpStatusError) as error, open_channel(peer) as channel:
-        patch.setattr(channels, "compute_digest", hash_and_overwrite)
+        patch.setattr(handover, "compute_checksums", sum_and_overwrite)
         put_update(peer, channel, lambda request: channel.send_update(parts, 60, request))
     assert error.value.code == "upload_interrupted" and not peer.has_update(1)
     complete_round(Client(peer.path))
@@ -326,10 +326,10 @@ task.submit({{name: array + 9 for name, array in task.weights.items()}}, 1)
     [
         b"x",
         b"12345" * 9,
-        channels.BLOCK_MESSAGE.pack(0, 0, channels.compute_digest(b"")),
+        channels.BLOCK_MESSAGE.pack(0, 0, *compute_checksums([b""])),
         channels.BLOCK_MESSAGE.pack(0, 2**31, b""),
-        channels.BLOCK_MESSAGE.pack(8, 8, channels.compute_digest(bytes(8))),
-        channels.BLOCK_MESSAGE.pack(0, 8, channels.compute_digest(b"other")),
+        channels.BLOCK_MESSAGE.pack(8, 8, *compute_checksums([bytes(8)])),
+        channels.BLOCK_MESSAGE.pack(0, 8, *compute_checksums([b"other"])),
         None,
     ],
 )

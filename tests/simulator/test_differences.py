@@ -134,9 +134,9 @@ def test_replies_that_exceed_a_batch_are_decoded_in_parts(monkeypatch):
     lengths = set()
     decode_batch = ChunkDecoder.decode_batch
 
-    def record_length(decoder, batch, manifest):
+    def record_length(decoder, batch, *arguments):
         lengths.add(len(batch.indices))
-        return decode_batch(decoder, batch, manifest)
+        return decode_batch(decoder, batch, *arguments)
 
     async def close_round(study):
         await wait_for_full_round(study)

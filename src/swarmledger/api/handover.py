@@ -77,16 +77,16 @@ class Channel:
             self._send_descriptor(file.fileno())
 
     def read_block(self, offset: int, max_byte_count: int) -> tuple[memoryview, bytes]:
-        """Wait in a thread for the trainer's block at `offset`. Return a private copy of it, and its stated digest."""
+        """Wait in a thread for the trainer's block at `offset`. Return a private copy of it, and its checksum."""
         with contextlib.suppress(OSError, struct.error):
             message = self._stream.recv(channels.BLOCK_MESSAGE.size + 1)
-            sent_offset, byte_count, digest = channels.BLOCK_MESSAGE.unpack(message)
+            sent_offset, byte_count, checksum = channels.BLOCK_MESSAGE.unpack(message)
             if sent_offset == offset and 0 < byte_count <= min(self.slot_bytes, max_byte_count):
                 block = allocate_buffer(byte_count)
                 copy_ranges(block, [(0, self._ring[self._slot_index * self.slot_bytes :][:byte_count])])
                 self._stream.send(channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT)
                 self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
-                return block, digest
+                return block, checksum
         raise RequestError("upload_interrupted", "the update in shared memory ended early, stalled or has a bad block")
 
     def _send_descriptor(self, descriptor: int) -> None:

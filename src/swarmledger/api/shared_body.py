@@ -8,9 +8,10 @@ import asyncio
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from swarmledger import channels, tuning
+from swarmledger import tuning
 from swarmledger.api.handover import Channel
 from swarmledger.errors import RequestError
+from swarmledger.merge.checksums import compute_checksums
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.blocks import Block, BlockSource, Jobs
 
@@ -24,8 +25,8 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
         self._channel = channel
         self._byte_count = byte_count
         self._offset = 0
-        self._digests: dict[int, bytes] = {}
-        """The trainer's digest of each unverified block, by the `id` of its buffer."""
+        self._checksums: dict[int, bytes] = {}
+        """The trainer's checksum of each unverified block, by the `id` of its buffer."""
 
     async def __anext__(self) -> Buffer:
         if (block := await asyncio.to_thread(self.take_block)) is None:
@@ -50,15 +51,14 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
     def take_block(self) -> Block | None:
         if self._offset == self._byte_count:
             return None
-        data, digest = self._channel.read_block(self._offset, self._byte_count - self._offset)
-        self._digests[id(data)] = digest
+        data, checksum = self._channel.read_block(self._offset, self._byte_count - self._offset)
+        self._checksums[id(data)] = checksum
         self._offset += len(data)
         return [data]
 
     def verify_block(self, block: Block) -> None:
-        for data in block:
-            if channels.compute_digest(memoryview(data)) != self._digests.pop(id(data)):
-                raise RequestError("upload_interrupted", "the update in shared memory has a bad block")
+        if compute_checksums(block) != [self._checksums.pop(id(data)) for data in block]:
+            raise RequestError("upload_interrupted", "the update in shared memory has a bad block")
 
     def interrupt_jobs(self) -> None:
         self._channel.disconnect()

@@ -242,7 +242,8 @@ class Download:
         assert self._assembly is not None, f"a download in the state {self.state.name} got chunks"
         try:
             with store.invalidate_on_corruption():
-                await self._assembly.add_chunks(len(batch.indices), decoder.decode_reply(batch, self._manifest))
+                batches = decoder.decode_reply(batch, self._manifest, self._assembly.verifier)
+                await self._assembly.add_chunks(len(batch.indices), batches)
         except RpcError:
             # The base is not verified when it is read, because the result is.
             if batch.base is not None and batch.base.model_hash in store.held:

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from swarmledger import channels
+from swarmledger.merge.checksums import compute_checksums
 from swarmledger.processes import close_after_fork
 
 _RECONNECT_SECONDS = 60.0
@@ -89,7 +90,7 @@ class Channel:
             self._ring[offset : offset + len(piece)] = piece
             offset += len(piece)
         block = self._ring[slot_offset:offset]
-        self._stream.send(channels.BLOCK_MESSAGE.pack(update_offset, len(block), channels.compute_digest(block)))
+        self._stream.send(channels.BLOCK_MESSAGE.pack(update_offset, len(block), *compute_checksums([block])))
         self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
 
 

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from swarmledger.errors import TransientError
 from swarmledger.ledger.genesis import Genesis
+from swarmledger.merge.checksums import ChunkVerifier
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import get_digest, hash_chunks
 from swarmledger.merge.schema import Buffer, TensorSpec
@@ -67,6 +68,7 @@ class ChunkFile:
     def __init__(self, file: File, layout: ModelLayout) -> None:
         self.file = file
         self.layout = layout
+        self.verifier = ChunkVerifier()
 
     @property
     def is_view(self) -> bool:
@@ -153,6 +155,11 @@ class StoredModel(NamedTuple):
             if len(chunk) != self.content.layout.get_chunk_range(index)[1]:
                 raise CorruptModelError(self.model_hash, f"the file ends before the end of chunk {index}")
         return chunks
+
+    def has_chunks(self, chunks: Mapping[int, Buffer]) -> bool:
+        """Return whether `chunks` are those of this model."""
+        digests = [get_digest(self.manifest, index) for index in chunks]
+        return self.content.verifier.find_wrong_chunk([*chunks.values()], digests) is None
 
     def read_chunk_set(self, indices: Iterable[int]) -> dict[int, Buffer]:
         """Return verified chunks by their index, or raise CorruptModelError."""

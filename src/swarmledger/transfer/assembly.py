@@ -44,6 +44,7 @@ class ModelAssembly:
     def __init__(self, content: ChunkFile, digests: dict[int, bytes], context: TaskContext) -> None:
         """`digests` has the chunks that the file already holds. The assembly adds each chunk that it writes."""
         self.digests = digests
+        self.verifier = content.verifier
         self._content = content
         self._layout = content.layout
         self._context = context
@@ -157,7 +158,7 @@ class ModelAssembly:
             self._hasher.consume_items()
 
     def _read_chunks(self, indices: range) -> Buffer:
-        _, digests, blocks = self._content.read_chunk_list(indices, with_digests=True)
-        if digests != [self.digests[index] for index in indices]:
+        chunks, _, blocks = self._content.read_chunk_list(indices)
+        if self.verifier.find_wrong_chunk(chunks, [self.digests[index] for index in indices]) is not None:
             raise CorruptModelError(None, f"a chunk from {indices[0]} to {indices[-1]} changed after it was written")
         return blocks[0] if len(blocks) == 1 else b"".join(blocks)

@@ -5,9 +5,10 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from swarmledger.merge.checksums import ChunkVerifier
 from swarmledger.merge.codecs import create_codec
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import get_digest, hash_chunks
+from swarmledger.merge.manifest import get_digest
 from swarmledger.merge.schema import Buffer, SchemaError
 from swarmledger.merge.steps import run_batch
 from swarmledger.storage.models import StoredModel
@@ -39,15 +40,16 @@ class ChunkDecoder:
         # Decoding depends on neither the merge rule nor the seed.
         self._get_codec = functools.cache(lambda encoding: create_codec(layout, encoding, "mean", None, b""))
 
-    def decode_reply(self, batch: ChunkBatch, manifest: bytes) -> Iterator[DecodedChunks]:
+    def decode_reply(self, batch: ChunkBatch, manifest: bytes, verifier: ChunkVerifier) -> Iterator[DecodedChunks]:
         """Yield the results of `decode_batch` for equal parts of `batch`, whose decoded size is bounded."""
         part_count = math.ceil(len(batch.indices) * self._layout.chunk_size / get_max_batch_bytes(self._layout))
         length = math.ceil(len(batch.indices) / part_count)
         for start in range(0, len(batch.indices), length):
             part = slice(start, start + length)
-            yield self.decode_batch(batch._replace(indices=batch.indices[part], chunks=batch.chunks[part]), manifest)
+            smaller_batch = batch._replace(indices=batch.indices[part], chunks=batch.chunks[part])
+            yield self.decode_batch(smaller_batch, manifest, verifier)
 
-    def decode_batch(self, batch: ChunkBatch, manifest: bytes) -> DecodedChunks:
+    def decode_batch(self, batch: ChunkBatch, manifest: bytes, verifier: ChunkVerifier) -> DecodedChunks:
         """Raise RpcError unless each chunk has its digest: that in `manifest`, or if that is empty its sender's."""
         chunks = dict(zip(batch.indices, batch.chunks, strict=True))
         buffers = {index: chunk.data for index, chunk in chunks.items()}
@@ -62,12 +64,14 @@ class ChunkDecoder:
                 buffers |= run_batch(steps)
             except SchemaError as error:
                 raise RpcError(f"cannot decode the chunks {indices} of a model: {error}") from error
-        decoded: DecodedChunks = {}
-        for (index, data), actual_digest in zip(buffers.items(), hash_chunks([*buffers.values()]), strict=True):
-            digest = get_digest(manifest, index) if manifest else chunks[index].digest
-            if len(data) != self._layout.get_chunk_range(index)[1] or actual_digest != digest:
-                raise RpcError(f"chunk {index} of a model does not have the digest {digest.hex()}")
-            decoded[index] = data, digest
+        digests = [get_digest(manifest, index) if manifest else chunks[index].digest for index in buffers]
+        sizes = [self._layout.get_chunk_range(index)[1] for index in buffers]
+        if [*map(len, buffers.values())] != sizes:
+            raise RpcError(f"the chunks {[*buffers]} of a model do not have the sizes {sizes}")
+        if (position := verifier.find_wrong_chunk([*buffers.values()], digests, is_received=True)) is not None:
+            raise RpcError(
+                f"chunk {[*buffers][position]} of a model does not have the digest {digests[position].hex()}"
+            )
         batch.on_decoded({index: buffers[index] for index in bases}, bases)
         batch.on_verified(chunks)
-        return decoded
+        return {index: (data, digest) for (index, data), digest in zip(buffers.items(), digests, strict=True)}

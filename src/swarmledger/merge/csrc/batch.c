@@ -8,10 +8,13 @@
 #include <unistd.h>
 
 #include "batch.h"
+#include "kernels.h"
 
 #ifdef HAS_VECTOR_KERNELS
 #include <cpuid.h>
 #endif
+
+enum { SUM_COUNT = 4, SUM_LANE_COUNT = 8 };
 
 typedef enum { NO_TRANSFER, READ, WRITE } Direction;
 
@@ -20,6 +23,7 @@ typedef struct {
     Py_buffer buffer;
     long long offset;
     size_t transferred_size;
+    uint64_t checksum[SUM_COUNT];
 } Range;
 
 typedef struct {
@@ -140,6 +144,52 @@ static PyObject *call_xor_buffers(PyObject *module, PyObject *arguments) {
     return result;
 }
 
+typedef uint64_t LaneSums __attribute__((vector_size(4 * SUM_LANE_COUNT)));
+
+/* `sums` has those of the even words of a row, and then those of the odd ones. */
+INLINE void add_row(LaneSums sums[2][SUM_COUNT], const uint8_t *row) {
+    LaneSums words;
+    memcpy(&words, row, sizeof(words));
+    sums[0][0] += words & UINT32_MAX, sums[1][0] += words >> 32;
+    for (int i = 1; i < SUM_COUNT; i++) sums[0][i] += sums[0][i - 1], sums[1][i] += sums[1][i - 1];
+}
+
+/* checksums.py describes the result. */
+MULTIVERSION static void compute_checksum(uint64_t *checksum, const uint8_t *data, size_t size) {
+    LaneSums sums[2][SUM_COUNT] = {0};
+    uint8_t last_row[sizeof(LaneSums)] = {0};
+    size_t offset = 0;
+    for (; size - offset >= sizeof(LaneSums); offset += sizeof(LaneSums))
+        prefetch_ahead(data + offset, 1), add_row(sums, data + offset);
+    if (offset < size) add_row(sums, memcpy(last_row, data + offset, size - offset));
+    for (int i = 0; i < SUM_COUNT; i++) {
+        checksum[i] = 0;
+        for (int lane = 0; lane < SUM_LANE_COUNT; lane++)
+            checksum[i] = checksum[i] * UINT64_C(0x9E3779B97F4A7C15) + sums[lane % 2][i][lane / 2];
+    }
+    checksum[0] += size;
+}
+
+/* Takes a tuple of buffers. Returns the list of their checksums. */
+static PyObject *call_sum_buffers(PyObject *module, PyObject *arguments) {
+    PyObject *tuple, *result = NULL;
+    RangeList list = {0};
+    if (PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple) && parse_ranges(&list, tuple, "y*")) {
+        Py_BEGIN_ALLOW_THREADS
+        for (Range *range = list.ranges; range < list.ranges + list.count; range++)
+            compute_checksum(range->checksum, range->buffer.buf, range->buffer.len);
+        Py_END_ALLOW_THREADS
+        result = PyList_New(list.count);
+    }
+    for (Py_ssize_t i = 0; result && i < list.count; i++) {
+        PyObject *checksum = PyBytes_FromStringAndSize((char *)list.ranges[i].checksum, sizeof(list.ranges[i].checksum));
+        if (checksum) PyList_SET_ITEM(result, i, checksum);
+        else Py_CLEAR(result);
+    }
+    release_ranges(&list);
+    return result;
+}
+
 /* Takes a target, and a tuple of (buffer, offset in the target). A short copy takes less time than passing the GIL. */
 static PyObject *call_copy_ranges(PyObject *module, PyObject *arguments) {
     enum { MIN_RELEASED_BYTES = 512 * 1024 };
@@ -170,6 +220,7 @@ static PyObject *call_allocate_buffer(PyObject *module, PyObject *arguments) {
 static PyMethodDef methods[] = {
     {"allocate_buffer", call_allocate_buffer, METH_VARARGS, NULL},
     {"copy_ranges", call_copy_ranges, METH_VARARGS, NULL},
+    {"sum_buffers", call_sum_buffers, METH_VARARGS, NULL},
     {"xor_buffers", call_xor_buffers, METH_VARARGS, NULL},
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"write_ranges", call_write_ranges, METH_VARARGS, NULL},

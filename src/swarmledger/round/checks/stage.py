@@ -21,7 +21,6 @@ from swarmledger.errors import SwarmLedgerError, TransientError
 from swarmledger.merge import native
 from swarmledger.merge.codecs.quantized import get_exact_layout
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import get_digest, hash_chunks
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.checks.health import KernelHealth
 from swarmledger.storage.models import StoredModel
@@ -84,7 +83,7 @@ class StageCheck:
                 reference = _run_computation(compute, sampled_bases) if sampled_bases else {}
             if verify_inputs():
                 cause = f"a buffer of the inputs of the chunks {sorted(indices)} changed"
-            elif hash_chunks([*bases.values()]) != [get_digest(base.manifest, index) for index in bases]:
+            elif not base.has_chunks(bases):
                 # This raises if the file is corrupt, and not only the buffer.
                 base.read_chunk_set(indices)
                 cause = f"a buffer of the base model's chunks {sorted(indices)} changed"
