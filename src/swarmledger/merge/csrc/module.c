@@ -249,7 +249,9 @@ typedef struct {
 /* The bytes that a call needs only while it runs. The calls of a batch share them, so that they stay in the cache. */
 static size_t get_work_size(const Call *call) {
     size_t size = (size_t)call->base.len;
-    if (call->kernel == MERGE_DELTAS) return size / get_width(call->type) * sizeof(double) + size;
+    if (call->kernel == ENCODE_DELTA) return get_delta_capacity(size);
+    if (call->kernel == MERGE_DELTAS)
+        return size / get_width(call->type) * sizeof(double) + size + get_delta_capacity(size);
     size_t flags_size = call->kernel == APPLY_FLAGS || call->kernel == MERGE_CODES || call->flags.obj
                             ? get_flags_capacity(call->table.quantization)
                             : 0;
@@ -267,9 +269,7 @@ static PyObject *prepare_call(Call *call, PyObject *pair) {
     switch (call->kernel) {
     case ENCODE_DELTA:
         if (!PyArg_ParseTuple(arguments, "y*y*i", input, base, &call->type)) return NULL;
-        return allocate_result(
-            is_array_valid(base, call->type) && input->len == base->len, get_delta_capacity(base->len)
-        );
+        return allocate_result(is_array_valid(base, call->type) && input->len == base->len, base->len);
     case DECODE_DELTA:
         if (!PyArg_ParseTuple(arguments, "y*y*i", input, base, &call->type)) return NULL;
         return allocate_result(is_array_valid(base, call->type), base->len);
@@ -297,9 +297,7 @@ static PyObject *prepare_call(Call *call, PyObject *pair) {
         if (!PyArg_ParseTuple(arguments, "O!dy*i", &PyTuple_Type, &inputs, &call->divisor, base, &call->type) ||
             !parse_inputs(&call->inputs, inputs))
             return NULL;
-        return allocate_result(
-            is_array_valid(base, call->type) && call->type >= F32 && call->type <= F16, get_delta_capacity(base->len)
-        );
+        return allocate_result(is_array_valid(base, call->type) && call->type >= F32 && call->type <= F16, base->len);
     case MERGE_CODES:
         if (!PyArg_ParseTuple(
                 arguments, "O&O!O!ddy*y*K", parse_runs, table, &PyTuple_Type, &inputs, &PyTuple_Type, &flag_inputs,
@@ -323,8 +321,9 @@ static int merge_deltas(Call *call, uint8_t *work_space) {
     uint8_t *output = get_output(call->output), *merged = work_space + sums.encoded.size;
     if (!sum_deltas((double *)work_space, call->inputs.inputs, call->inputs.count, base, call->type)) return 0;
     round_means(merged, &sums, 1, call->divisor, base, call->type);
-    call->size = encode_delta(output, merged, base, call->type, &call->squared_distance);
-    if (!call->size) memcpy(output, merged, call->size = base.size);
+    call->size = encode_delta(merged + base.size, merged, base, call->type, &call->squared_distance);
+    if (call->size) memcpy(output, merged + base.size, call->size);
+    else memcpy(output, merged, call->size = base.size);
     return 1;
 }
 
@@ -355,7 +354,8 @@ static void run_call(Call *call, uint8_t *work_space) {
     Bytes input = get_bytes(&call->input), base = get_bytes(&call->base);
     Quantization quantization = call->table.quantization;
     if (call->kernel == ENCODE_DELTA) {
-        call->size = encode_delta(output, input.data, base, call->type, &call->squared_distance);
+        call->size = encode_delta(work_space, input.data, base, call->type, &call->squared_distance);
+        memcpy(output, work_space, call->size);
     } else if (call->kernel == DECODE_DELTA) {
         call->is_valid = decode_delta(output, input, base, call->type);
     } else if (call->kernel == QUANTIZE_UPDATE) {
