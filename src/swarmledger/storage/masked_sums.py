@@ -38,22 +38,26 @@ class MaskedSumWriter:
         self._disk = disk
         self._partial_name = partial_name
         self._final_name = final_name
-        self._file = disk.open_file(partial_name, create=True)
+        self.file = disk.open_file(partial_name, create=True)
         self._offset = 0
 
-    def append_records(self, records: Iterable[tuple[Buffer, bytes]]) -> None:
-        """Write each (data, digest), and start its writeback, so that the sync in `finish_file` is short."""
+    def append_records(self, records: Iterable[tuple[Buffer, bytes]]) -> list[int]:
+        """Write each (data, digest), and return the offsets of the data.
+
+        The writeback starts now, so that the sync in `finish_file` is short.
+        """
         start_offset = self._offset
         ranges: list[tuple[int, Buffer]] = []
         for data, digest in records:
             for part in (_RECORD_PREFIX.pack(digest, len(data)), data):
                 ranges.append((self._offset, part))
                 self._offset += len(part)
-        write_ranges(self._file, ranges)
-        self._file.start_writeback(start_offset, self._offset - start_offset)
+        write_ranges(self.file, ranges)
+        self.file.start_writeback(start_offset, self._offset - start_offset)
+        return [offset for offset, _ in ranges[1::2]]
 
     def finish_file(self) -> None:
-        self._file.sync()
+        self.file.sync()
         self._disk.rename_file(self._partial_name, self._final_name)
         self._disk.sync_directory(_DIRECTORY)
 

@@ -209,6 +209,12 @@ class Scratch:
             raise ScratchReleasedError("the chunks of an ended round, or of an abandoned update or merge, were freed")
         return chunk
 
+    def replace_chunk(self, handle: ChunkHandle, chunk: FileChunk) -> None:
+        """`chunk` has the same bytes in another file."""
+        with self._space.lock:
+            if handle.number in self._chunks:
+                self._chunks[handle.number] = chunk
+
     def free_chunks(self, handles: Iterable[ChunkHandle]) -> None:
         for handle in handles:
             self._chunks.pop(handle.number, None)

@@ -129,6 +129,13 @@ class ChunkSet:
         ]
         self._add_entries(chunks, self._scratch.add_chunks(stored), dict(zip(chunks, digests, strict=True)))
 
+    def move_chunks(self, file: File, offsets: Mapping[int, int]) -> None:
+        """Free the scratch file's copies of the chunks that the caller has written to `file` at `offsets`."""
+        with self._lock:
+            for index, offset in offsets.items():
+                if (entry := self._entries.get(index)) and entry[0].is_spilled:
+                    self._scratch.replace_chunk(entry[0], FileChunk(file, offset, entry[0].byte_count, entry[3]))
+
     def refer_to_chunks(self, indices: Sequence[int]) -> list[ChunkReference]:
         references = []
         for index in indices:

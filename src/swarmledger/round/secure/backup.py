@@ -12,6 +12,7 @@ from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.seeds import SeedExchange
 from swarmledger.round.services import RoundServices
 from swarmledger.storage.masked_sums import MaskedSumFiles, MaskedSumHeader, MaskedSumWriter
+from swarmledger.storage.ranges import get_max_batch_bytes
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 
 logger = logging.getLogger(__name__)
@@ -29,7 +30,8 @@ class MaskedSumBackup:
         self._seeds = seeds
         self._tasks = services.context.tasks
         self._run_blocking = services.context.runtime.run_blocking
-        self._batch_size = max(1, tuning.WORK_BATCH_BYTES // services.store.files.layout.chunk_size)
+        layout = services.store.files.layout
+        self._batch_size = max(1, get_max_batch_bytes(layout) // layout.chunk_size)
         self._plan_id = b""
         self._is_save_outdated = False
         """Whether the plan has changed since the running save began."""
@@ -100,7 +102,8 @@ class MaskedSumBackup:
 
 
 def _append_chunks(writer: MaskedSumWriter, chunks: ChunkSet, indices: list[int]) -> None:
-    writer.append_records((chunk.data, chunk.digest) for chunk in chunks.load_chunks(indices))
+    offsets = writer.append_records((chunk.data, chunk.digest) for chunk in chunks.load_chunks(indices))
+    chunks.move_chunks(writer.file, dict(zip(indices, offsets, strict=True)))
 
 
 def _restore_chunks(chunks: ChunkSet, indices: list[int], records: Iterable[bytes | None]) -> None:
