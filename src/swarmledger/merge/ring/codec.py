@@ -60,11 +60,15 @@ _NO_SECRETS = LaneSecrets(b"", ())
 
 
 class MeasuredChunk(NamedTuple):
-    """`squared_distance` is the chunk's share of the update's. `payload` is None if no scale was given."""
+    """`squared_distance` is the chunk's share of the update's. `payload` is None if no scale was given.
+
+    `digest` is the chunk's `hash_chunk` if the encoding has computed that, and otherwise empty.
+    """
 
     measurement: Measurement
     squared_distance: float
     payload: bytearray | None
+    digest: bytes
 
 
 class RingCodec:
@@ -144,7 +148,9 @@ class RingCodec:
                 if scale:
                     codes = self._encode_vectors(index, job.chunk, job.base, differences, weight, scale, secrets)
                     lanes.write_lanes(job.payload, self._count_packed_lanes(index), codes)
-            results[index] = MeasuredChunk(measurement, squared_distance, job.payload or None)
+            is_one_run = len(matrix_runs[index]) == 1 and not self._ring_layout.vector_runs[index]
+            digest = job.digests if is_one_run else b""
+            results[index] = MeasuredChunk(measurement, squared_distance, job.payload or None, digest)
         return results
 
     def summarize(self, measurements: Sequence[Measurement]) -> bytes:

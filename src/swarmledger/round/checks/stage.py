@@ -138,8 +138,11 @@ def _run_computation(compute: ComputeChunks[DetailsT], bases: Mapping[int, Buffe
 def _describe_outcome(outcome: _Outcome[Any], indices: Collection[int]) -> object:
     if isinstance(outcome, Exception):
         return str(outcome)
-    return [(outcome[index].chunk.digest, outcome[index].details) for index in indices]
+    return _list_digests(outcome, indices), [outcome[index].details for index in indices]
 
 
-def _list_digests(outcome: _Outcome[Any], indices: Collection[int]) -> list[bytes] | None:
-    return None if isinstance(outcome, Exception) else [outcome[index].chunk.digest for index in indices]
+def _list_digests(outcome: _Outcome[Any], indices: Collection[int]) -> list[Buffer] | None:
+    """A result that will still be masked has no digest, and its bytes are compared instead."""
+    if isinstance(outcome, Exception):
+        return None
+    return [outcome[index].chunk.digest or outcome[index].chunk.data for index in indices]

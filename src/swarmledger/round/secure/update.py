@@ -7,7 +7,7 @@ import contextlib
 import functools
 import math
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import msgspec
 
@@ -35,9 +35,15 @@ from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.storage.ranges import choose_batch_bytes
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, LoadedChunks
 
-_ChunkDetails = tuple[Measurement, ChunkFigures]
+
+class _ChunkDetails(NamedTuple):
+    """`digest` is that of `MeasuredChunk`."""
+
+    measurement: Measurement
+    figures: ChunkFigures
+    digest: bytes
 
 
 class MaskedUpdate:
@@ -146,23 +152,23 @@ class StagedSubmission(Submission):
     def _mask_staged_batch(self, masked: MaskedUpdate, indices: list[int]) -> None:
         if (base := self._store.get_model(self._base_hash)) is None:
             raise CorruptModelError(None, f"the base model {self._base_hash.hex()} is being repaired")
-        chunks = {index: chunk.data for index, chunk in zip(indices, self.chunks.load_chunks(indices), strict=True)}
-        self._measure_chunks(masked, chunks, base, functools.partial(self._verify_staged_chunks, chunks))
+        loaded = LoadedChunks([self.chunks], indices)
+        chunks = dict(zip(indices, loaded.buffers, strict=True))
 
-    def _verify_staged_chunks(self, chunks: Mapping[int, Buffer]) -> None:
-        """Loading the chunks again shows whether only their buffers have changed, or the stored chunks too."""
-        references = self.chunks.refer_to_chunks([*chunks])
-        if hash_chunks([*chunks.values()]) != [reference.digest for reference in references]:
-            self._health.record_mismatch(cause := f"one of the staged chunks {[*chunks]} changed in memory")
-            raise MismatchError(cause)
+        def verify_inputs() -> int:
+            replaced_count = loaded.verify_buffers()
+            chunks.update(zip(indices, loaded.buffers, strict=True))
+            return replaced_count
+
+        self._measure_chunks(masked, chunks, base, verify_inputs)
 
     def _compute_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> SubmittedChunks:
-        digests = hash_chunks([*chunks.values()])
-        results = self._measure_chunks(self.masked, chunks, base, lambda: None)
-        self._measurements.update({index: measurement for index, (measurement, _) in results.items()})
+        results = self._measure_chunks(self.masked, chunks, base, lambda: 0)
+        self._measurements.update({index: item.measurement for index, item in results.items()})
+        digests = iter(hash_chunks([chunks[index] for index, item in results.items() if not item.digest]))
         return {
-            index: ComputedChunk(EncodedChunk(chunk, digest), results[index][1])
-            for (index, chunk), digest in zip(chunks.items(), digests, strict=True)
+            index: ComputedChunk(EncodedChunk(chunks[index], item.digest or next(digests)), item.figures)
+            for index, item in results.items()
         }
 
     def _measure_chunks(
@@ -170,7 +176,7 @@ class StagedSubmission(Submission):
         masked: MaskedUpdate | None,
         chunks: Mapping[int, Buffer],
         base: StoredModel,
-        verify_inputs: Callable[[], None],
+        verify_inputs: Callable[[], int],
     ) -> dict[int, _ChunkDetails]:
         """With `masked`, the same pass gives the payloads, which are stored there."""
 
@@ -183,9 +189,10 @@ class StagedSubmission(Submission):
             if masked and masked.has_checksums:
                 apply_checksums(payloads)
             results = {}
-            for (index, item), payload, digest in zip(measured.items(), payloads, hash_chunks(payloads), strict=True):
+            for (index, item), payload in zip(measured.items(), payloads, strict=True):
                 figures = self._compute_figures(index, chunks[index], bases[index], item.squared_distance)
-                results[index] = ComputedChunk(EncodedChunk(payload, digest), (item.measurement, figures))
+                details = _ChunkDetails(item.measurement, figures, item.digest)
+                results[index] = ComputedChunk(EncodedChunk(payload, b""), details)
             self._record_privacy_figures(selected, bases)
             return results
 
