@@ -172,6 +172,10 @@ class Scratch:
             time.sleep(0)
         load_page_cache(file, lambda: not self.is_released and not space.file_extents.peak_offset)
 
+    def discard_unused_file(self) -> None:
+        """If no chunk is left in the file, free its pages before the kernel writes them to the disk. This blocks."""
+        self._space.discard_unused_file()
+
     def has_memory_for(self, byte_count: int) -> bool:
         return self._space.memory_extents.end_offset + byte_count <= self._space.memory_budget_bytes
 

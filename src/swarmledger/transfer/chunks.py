@@ -136,6 +136,13 @@ class ChunkSet:
                 if (entry := self._entries.get(index)) and entry[0].is_spilled:
                     self._scratch.replace_chunk(entry[0], FileChunk(file, offset, entry[0].byte_count, entry[3]))
 
+    def list_spilled_indices(self, indices: Iterable[int]) -> list[int]:
+        return [index for index in indices if (entry := self._entries.get(index)) and entry[0].is_spilled]
+
+    def remove_chunks(self, indices: Iterable[int]) -> None:
+        entries = [self._entries.pop(index, None) for index in indices]
+        self._scratch.free_chunks([entry[0] for entry in entries if entry])
+
     def refer_to_chunks(self, indices: Sequence[int]) -> list[ChunkReference]:
         references = []
         for index in indices:
@@ -165,8 +172,7 @@ class ChunkSet:
 
     def discard_chunk(self, index: int) -> CorruptModelError:
         """Remove a corrupt chunk, so that it is fetched or computed again, and return the error to raise."""
-        if entry := self._entries.pop(index, None):
-            self._scratch.free_chunks([entry[0]])
+        self.remove_chunks([index])
         self.has_lost_chunks = True
         return CorruptModelError(None, f"chunk {index} changed after it was written")
 

@@ -26,7 +26,7 @@ from swarmledger.round.secure.backup import MaskedSumBackup
 from swarmledger.round.secure.reduce import MaskedReducer, MaskedRound
 from swarmledger.round.secure.seeds import SeedExchange, compute_masked_id
 from swarmledger.round.secure.site_masks import MaskCheck, PairMasks
-from swarmledger.round.secure.update import StagedSubmission, UpdatePublisher
+from swarmledger.round.secure.update import StagedSubmission, UpdatePublisher, is_staged_as_delta
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import Submission
 from swarmledger.round.workspace import BufferSizes
@@ -134,10 +134,15 @@ class MaskedAggregation:
     def advance_round(self, announcements: Announcements) -> None:
         sites = {self.get_object_id(item.update_id): key for key, item in announcements.items() if item}
         reducer = self._reducer
+        self._publisher.require_chunks(reducer.list_unadded_chunks() if reducer else [])
         self._publisher.advance_upload()
         self._seeds.fetch_shares(sites | (reducer.listed_sites if reducer else {}))
         if reducer is not None:
             self._backup.save_plan(reducer.plan_id, reducer.listed_sites, reducer.masked_sum_id, reducer.held_chunks)
+            if reducer.free_inputs():
+                context = self._services.context
+                for scratch in (self._services.workspace.input_scratch, self._pair_masks.scratch):
+                    context.tasks.start_task(context.runtime.run_blocking(scratch.discard_unused_file))
 
     def list_incomplete_sites(self) -> list[Key]:
         """An update has not arrived until its shares have."""
@@ -145,12 +150,12 @@ class MaskedAggregation:
         return [key for object_id, key in listed_sites.items() if object_id not in self._seeds.held]
 
     def prepare_round(self, expected_sizes: BufferSizes) -> BufferSizes:
-        """This site's update is staged unencoded."""
+        """This site's update is staged without loss. The delta of a typical step has a third of its size."""
         if self._can_mask:
             self._mask_job.start(self._pair_masks.precompute_masks(self._services.context.runtime))
-        return expected_sizes._replace(
-            update_bytes=self._services.store.files.layout.data_size if expected_sizes.update_bytes else 0,
-        )
+        layout = self._services.store.files.layout
+        staged_bytes = layout.data_size // (3 if is_staged_as_delta(layout) else 1)
+        return expected_sizes._replace(update_bytes=staged_bytes if expected_sizes.update_bytes else 0)
 
     async def serve_seeds(self, source: Key, request: SeedRequest, timeout_seconds: float) -> object:
         if isinstance(request, SharesRequest):

@@ -78,6 +78,19 @@ class MaskedReducer:
     def has_masked_sums(self) -> bool:
         return self._masked_sum.has_chunks(self.held_chunks) and not self._has_wrong_masks
 
+    def list_unadded_chunks(self) -> list[int]:
+        return list(self._masked_sum.find_missing(self._added_chunks))
+
+    def free_inputs(self) -> bool:
+        """Free the updates' chunks that are in a file, once no other list can need them. Return whether any was."""
+        if self._decided_holders is None or self._added_chunks or not self.has_masked_sums:
+            return False
+        updates = map(self._round.inputs.get_chunks, self.listed_sites)
+        spilled = [(chunks, chunks.list_spilled_indices(self.merge.summed_chunks)) for chunks in updates]
+        for chunks, indices in spilled:
+            chunks.remove_chunks(indices)
+        return any(indices for _, indices in spilled)
+
     def set_assignment(self, assignment: Assignment) -> None:
         """Before the decision, the only transfers beside the scatter are the copies."""
         self.merge.set_assignment(assignment)

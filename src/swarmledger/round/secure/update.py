@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, cast
 
 import msgspec
 
+from swarmledger import tuning
 from swarmledger.ledger.entry import HIDDEN_INDEX_DIGEST, UpdateHeader
 from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.ring import RoundRing
@@ -18,16 +19,20 @@ from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
 from swarmledger.masking.sketches import ChunkSketch, compute_chunk_sketches, encode_sketch
 from swarmledger.masking.weight_decay import find_undecayed_matrices
+from swarmledger.merge import delta
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import LaneSecrets
 from swarmledger.merge.ring.scale import RingScale
 from swarmledger.merge.ring.segments import get_ring_layout
 from swarmledger.merge.ring.summary import Measurement
-from swarmledger.merge.schema import Buffer
+from swarmledger.merge.schema import Buffer, SchemaError
+from swarmledger.merge.steps import run_batch
 from swarmledger.round.checks.health import MismatchError
 from swarmledger.round.checks.stage import ComputedChunk, StageCheck
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.seeds import SeedExchange
+from swarmledger.round.secure.served_chunks import ServedChunks
 from swarmledger.round.secure.site_masks import PairMasks
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import ChunkFigures, Submission, SubmittedChunks, UpdateRequest
@@ -35,7 +40,7 @@ from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.storage.ranges import choose_batch_bytes
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, LoadedChunks
+from swarmledger.transfer.chunks import EncodedChunk
 
 
 class _ChunkDetails(NamedTuple):
@@ -56,6 +61,7 @@ class MaskedUpdate:
         secrets: LaneSecrets,
         self_seed: bytes,
         pair_masks: PairMasks,
+        on_demand: Callable[[], None],
         *,
         has_checksums: bool,
     ) -> None:
@@ -63,7 +69,7 @@ class MaskedUpdate:
         self.secrets = secrets
         self.scale = scale
         self.distance = distance
-        self.chunks = ChunkSet(pair_masks.scratch)
+        self.chunks = ServedChunks(pair_masks.scratch, on_demand)
         self._self_mask = Mask(self_seed, True)
         self._pair_masks = pair_masks
 
@@ -74,8 +80,13 @@ class MaskedUpdate:
         self.chunks.store_chunks({index: EncodedChunk(data, digests[index]) for index, data in payloads.items()})
 
 
+def is_staged_as_delta(layout: ModelLayout) -> bool:
+    """A delta costs more CPU time than its copy saves, but a large update would be written to the disk."""
+    return layout.data_size > tuning.LARGE_MODEL_BYTES
+
+
 class StagedSubmission(Submission):
-    """Keeps the validated chunks unencoded, because the scale may change until the list is decided.
+    """Keeps the validated chunks without loss, because the scale may change until the list is decided.
 
     A chunk that arrives while `masked` is set is masked at once, which saves reading it and the base model again.
     """
@@ -138,13 +149,13 @@ class StagedSubmission(Submission):
                 indices = list(range(start, min(start + batch_size, chunk_count)))
                 if not await self.chunks.wait_for_chunks(indices, None):
                     return
-                if missing_indices := list(masked.chunks.find_missing(indices)):
+                if missing_indices := list(masked.chunks.find_needed(indices)):
                     yield mask_batch(missing_indices)
 
         try:
             async for _ in run_pipeline(create_jobs()):
                 pass
-        except MismatchError:
+        except (MismatchError, SchemaError):
             # This withdraws the signed update, for which the owners would otherwise wait.
             self.chunks.has_lost_chunks = True
             raise
@@ -152,22 +163,40 @@ class StagedSubmission(Submission):
     def _mask_staged_batch(self, masked: MaskedUpdate, indices: list[int]) -> None:
         if (base := self._store.get_model(self._base_hash)) is None:
             raise CorruptModelError(None, f"the base model {self._base_hash.hex()} is being repaired")
-        loaded = LoadedChunks([self.chunks], indices)
-        chunks = dict(zip(indices, loaded.buffers, strict=True))
+        chunks = self._load_staged_chunks(indices, base)
 
         def verify_inputs() -> int:
-            replaced_count = loaded.verify_buffers()
-            chunks.update(zip(indices, loaded.buffers, strict=True))
-            return replaced_count
+            if hash_chunks([*chunks.values()]) == [item.digest for item in self.chunks.refer_to_chunks(indices)]:
+                return 0
+            chunks.update(self._load_staged_chunks(indices, base))
+            return len(chunks)
 
-        self._measure_chunks(masked, chunks, base, verify_inputs)
+        self._measure_chunks(masked, chunks, base, verify_inputs, lambda _: None)
+
+    def _load_staged_chunks(self, indices: list[int], base: StoredModel) -> dict[int, Buffer]:
+        stored = {index: chunk.data for index, chunk in zip(indices, self.chunks.load_chunks(indices), strict=True)}
+        if not is_staged_as_delta(self._layout):
+            return stored
+        bases = base.read_chunk_set(indices)
+        return run_batch({i: delta.create_decoding_steps(self._layout, i, stored[i], bases[i]) for i in indices})
 
     def _compute_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> SubmittedChunks:
-        results = self._measure_chunks(self.masked, chunks, base, lambda: 0)
+        deltas: dict[int, Buffer] = {}
+        encoding = "lossless" if is_staged_as_delta(self._layout) else ""
+
+        def compute_once(bases: Mapping[int, Buffer]) -> None:
+            """The chunk's digest verifies a delta when it is decoded."""
+            self._record_privacy_figures({index: chunks[index] for index in bases}, bases)
+            if encoding and not deltas:
+                steps = {i: delta.create_encoding_steps(self._layout, i, chunks[i], bases[i]) for i in bases}
+                deltas.update(run_batch(steps))
+
+        results = self._measure_chunks(self.masked, chunks, base, lambda: 0, compute_once)
         self._measurements.update({index: item.measurement for index, item in results.items()})
         digests = iter(hash_chunks([chunks[index] for index, item in results.items() if not item.digest]))
+        staged = deltas or chunks
         return {
-            index: ComputedChunk(EncodedChunk(chunks[index], item.digest or next(digests)), item.figures)
+            index: ComputedChunk(EncodedChunk(staged[index], item.digest or next(digests), encoding), item.figures)
             for index, item in results.items()
         }
 
@@ -177,8 +206,9 @@ class StagedSubmission(Submission):
         chunks: Mapping[int, Buffer],
         base: StoredModel,
         verify_inputs: Callable[[], int],
+        use_bases: Callable[[Mapping[int, Buffer]], None],
     ) -> dict[int, _ChunkDetails]:
-        """With `masked`, the same pass gives the payloads, which are stored there."""
+        """With `masked`, the same pass gives the payloads, which are stored there. Each run calls `use_bases`."""
 
         def compute_payloads(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[_ChunkDetails]]:
             parameters = (masked.scale, masked.distance, masked.secrets) if masked else ()
@@ -193,7 +223,7 @@ class StagedSubmission(Submission):
                 figures = self._compute_figures(index, chunks[index], bases[index], item.squared_distance)
                 details = _ChunkDetails(item.measurement, figures, item.digest)
                 results[index] = ComputedChunk(EncodedChunk(payload, b""), details)
-            self._record_privacy_figures(selected, bases)
+            use_bases(bases)
             return results
 
         check = self._check if masked is None else self._masking_check
@@ -237,6 +267,7 @@ class UpdatePublisher:
         self._seeds = seeds
         self._inputs = inputs
         self._create_token = services.context.runtime.create_token
+        self._on_change = services.context.on_change
         self._job = services.context.create_job()
         self._self_seeds: dict[bytes, bytes] = {}
         """By object ID, because another leader may return to an earlier scale."""
@@ -269,8 +300,13 @@ class UpdatePublisher:
                 masked = self._replace_masked_update(submission, masked.scale, index_masks)
             self._inputs.add_object(self._object_id, masked.chunks)
             self._is_served = True
-        if self._job.is_idle and not masked.chunks.has_chunks(range(self._ring.chunk_count)):
+        if self._job.is_idle and any(True for _ in masked.chunks.find_needed(range(self._ring.chunk_count))):
             self._job.start(submission.mask_staged_chunks(masked))
+
+    def require_chunks(self, indices: list[int]) -> None:
+        """Name the chunks that this peer has yet to add as their owner."""
+        if self._submission is not None and self._submission.masked is not None:
+            self._submission.masked.chunks.require_chunks(indices)
 
     def close(self) -> None:
         self._job.cancel()
@@ -292,6 +328,7 @@ class UpdatePublisher:
             secrets,
             self_seed,
             self._pair_masks,
+            self._on_change,
             has_checksums=self._ring.has_lane_checksums,
         )
         # The submission's threads store chunks in both sets, and then notify only this signal.
