@@ -13,7 +13,7 @@ from benchmarks.workload import Workload
 
 DEFAULT_INTERVAL_SECONDS = 600
 # A peer's limit for owning chunks. It is not imported, because the drivers also run on earlier releases.
-MIN_OWNER_RATE_RATIO = 0.5
+MIN_OWNER_RATE_RATIO = 2 / 3
 # With continuous churn, a change must be applied within this many rounds, including that of its proposal.
 MAX_CHANGE_ROUND_COUNT = 2
 _LARGEST_SITE_SHARE = 0.52

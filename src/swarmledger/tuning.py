@@ -46,7 +46,7 @@ MIN_GRACE_TIMEOUTS = 1 / 2
 # Moves leave this part of a group's owners. Half as large a part of a group owns chunks however slow its links are.
 MIN_OWNER_FRACTION = 1 / 4
 # Links with this part of the slowest owner's rate own chunks too, because the measured rates of equal links differ.
-MIN_OWNER_RATE_RATIO = 1 / 2
+MIN_OWNER_RATE_RATIO = 2 / 3
 # An owner is slow if its submission or upload takes this many times the median. See journal/data-path.md.
 SLOW_OWNER_FACTOR = 1.6
 # A submission that exceeds the median by less differs only by scheduling noise.

@@ -16,6 +16,7 @@ from tests.protocol.leader import Leader
     [
         pytest.param(24 * [100] + 40 * [30] + 8 * [10], 24, id="fast third"),
         pytest.param(15 * [100] + 40 * [30] + 8 * [10], 15, id="fast links that are fewer than a quarter"),
+        pytest.param([*range(61, 85)] + 40 * [31] + 8 * [10], 24, id="fast links that were measured too low"),
         pytest.param(9 * [100] + 55 * [45] + 8 * [10], 64, id="too few fast links"),
         pytest.param(2 * [10_000] + 38 * [100], 40, id="two links carry no whole round"),
         pytest.param([*range(60, 100), None], 41, id="noisy equal links"),

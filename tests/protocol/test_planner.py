@@ -47,8 +47,8 @@ def get_reason(leader, index):
 
 def test_weights_follow_the_link_rates_until_the_first_upload():
     leader = Leader(5)
-    leader.set_fields([3], link_bytes_per_second=65e6)
-    leader.set_fields([4], link_bytes_per_second=60e6)
+    leader.set_fields([3], link_bytes_per_second=85e6)
+    leader.set_fields([4], link_bytes_per_second=80e6)
     assert list(leader.run_until(-90).owner_weights) == [4, 4, 4, 4, 0]
     leader.announce_updates([0])
     leader.set_fields([1], **SLOW_LINK)
