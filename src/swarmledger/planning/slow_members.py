@@ -158,7 +158,7 @@ class SlowMemberHandler:
             bottlenecks = congested
             uploaders = list(filter(awaited.get, congested))
         draft.lagging_since = {index: draft.lagging_since.get(index, draft.now) for index in (*bottlenecks, *uploaders)}
-        for index in self._remove_healthy_ends(uploaders, bottlenecks):
+        for index in self._remove_ambiguous_uploaders(uploaders, congested):
             if draft.is_leader_delayed and members.keys[index] != self._detector.key:
                 continue
             # A drop can change the scale, which restarts every upload.
@@ -190,29 +190,32 @@ class SlowMemberHandler:
         draft.set_owners(Owners(members, self._compute_weights(members, owner_keys)))
         return True
 
-    def _remove_healthy_ends(self, uploaders: list[int], bottlenecks: list[int]) -> list[int]:
-        """With few owners in a group, one slow receiver makes the other sites of the group look like slow uploaders.
+    def _remove_ambiguous_uploaders(self, uploaders: list[int], congested: list[int]) -> list[int]:
+        """With few owners in a group, a slow receiver causes the same reports as a slow uploader.
 
-        A slow uploader causes the same reports, so the exemption lasts only for `LATE_TIMEOUTS`, in which the failure
-        detector can identify a slow receiver.
+        So only a `congested` site is blamed, until the failure detector has had `LATE_TIMEOUTS` to find the slow end.
         """
-        group_count, owner_counts = self._members.group_count, self._draft.owners.group_counts
-        groups = {index % group_count for index in bottlenecks if index in self._draft.owners.indices}
-        small_groups = {group for group in groups if owner_counts[group] < tuning.MIN_REPORTING_OWNER_COUNT}
-        cutoff = self._draft.now - tuning.LATE_TIMEOUTS * self._detector.timeout_seconds
-        suspects = {*bottlenecks, *(index for index, since in self._draft.lagging_since.items() if since < cutoff)}
-        return [index for index in uploaders if index in suspects or index % group_count not in small_groups]
+        draft = self._draft
+        cutoff = draft.now - tuning.LATE_TIMEOUTS * self._detector.timeout_seconds
+        return [
+            index
+            for index in uploaders
+            if index in congested or draft.lagging_since[index] < cutoff or not self._has_few_owners(index)
+        ]
+
+    def _has_few_owners(self, index: int) -> bool:
+        """Return whether the reports of that member's group cannot tell which end of a transfer is slow."""
+        return self._draft.owners.group_counts[index % self._members.group_count] < tuning.MIN_REPORTING_OWNER_COUNT
 
     def _list_congested_members(self) -> list[int]:
-        """Return those whose groups have too few owners for the reports to tell which end of a transfer is slow."""
+        """Return those in groups with few owners."""
         members = self._members
-        owner_counts = self._draft.owners.group_counts
         online = self._detector.online
         indices = find_slow_ends(
             {members.indices[key]: online[key].progress.slow_links for key in online if key in members}
         )
         indices |= {members.indices[key] for key in self._detector.congested_keys if key in members}
-        return [i for i in sorted(indices) if owner_counts[i % members.group_count] < tuning.MIN_REPORTING_OWNER_COUNT]
+        return list(filter(self._has_few_owners, sorted(indices)))
 
     def _is_upload_too_slow(self, index: int, grace_seconds: float) -> bool:
         draft = self._draft
