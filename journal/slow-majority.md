@@ -5,3 +5,62 @@
 Workload J has 72 sites, of which 24 are fast (1,000 Mbit/s), 40 medium (300) and 8 slow (100). A commit needs 37 downloads, so a medium site's 32 s bound it. J-small has 20 MB, a tenth of those rates, and deadlines of 16 s. On 0.4.0, its equal rounds committed 1.0 to 3.6 s after the deadline. With 16 equal sites, a kill added 1.8 s to a round of 1.07 s.
 
 *Real* figures are from `benchmarks.close_round` on an idle machine with 32 AMD EPYC cores, with debug logs. *Simulated* ones are from `benchmarks.simulated_links`, whose links lose nothing and whose processors take no time. M is one encoded update.
+
+## Why equal rounds differed
+
+**Wrong guess: the protocol.** The simulated rounds of J-small all committed after 0.87 to 1.07 s, in four groups. **A half-right guess: the processors.** A peer needs 1.1 CPU seconds per round, most of it to wake threads for 1,200 requests of 16 KB, and on a busy machine rounds took 3 to 6 s. But on an idle one, a slow round had the usual median reduce, and a single owner that finished up to 3.4 s later: exactly when the slow sites' downloads ended.
+
+The window had a minimum of 1 MiB, and the router of a 10 Mbit/s link queues 253 KB. So that queue overflowed for the whole gather. An owner's requests for the site's update use the same connections, and waited for retransmission timeouts that doubled. The minimum is now 80 ms of the link, and at least 192 KiB. With 28 peers on a busy machine, the slow links dropped 7 packets in three rounds instead of 118.
+
+## The gather before the deadline
+
+No chunk can be merged before the last site starts to submit. A fast site did that 11 s before the deadline and then needed its uplink for 9 s, so the medium sites' downloads began 2 s before the deadline.
+
+| Option | Commit in J, computed | Verdict |
+|---|---|---|
+| Predict the list 2 s before the deadline | 30 | The previous design |
+| Predict it when the fast sites submit, and interleave their updates with merged chunks | 23 | Not built. Their uploads would end 8 s after the deadline, and a failure until then would repeat the gather. |
+| Refuse a site that misses its `seconds_left` | | Not built. An update that arrives before the deadline is merged. |
+| Every site submits at least one median download before the deadline, and the leader predicts the list a tenth of that later | 9 | Chosen |
+
+That only moves the deadline, unless the trainers are idle for less time. A fast site waited for the medium sites' download after the deadline anyway, and now waits for it before. All other sites gain. Simulated, with 36 sites at a fortieth of J's rates, 20 MB and 50 ms, where a medium download takes 5.5 s:
+
+| Seconds | Commit | Idle, from the submit to the model: fast | Medium | Slow |
+|---|---|---|---|---|
+| Before | 3.69 | 7.5 | 11.3 | 33.9 |
+| With this rule and only fast owners | 1.31 | 6.8 | 8.9 | 31.4 |
+
+With equal links, the site's own upload is longer than this lead, and nothing changes.
+
+**What an overturned list costs.** A quantized chunk of the mean depends on every update, so a late update discards the whole gather. But the next one starts when that update arrives, which is no later than without a prediction. The limit of two predictions saved nothing, because the members continued the outdated merge. It is gone: each further prediction waits twice as long for a stable list. If a straggler arrives just at the deadline, the fast sites have lost the 21 s by which they submitted earlier.
+
+## Owners
+
+One of *k* owners among *n* sites moves 1 + (*n* - 2) / *k* M in each direction. Links with 20 to 40% of the fast rate had a quarter of the full weight, so J's medium sites moved 1.5 M, which takes 48 s. Without them a fast site moves 3.9 M in 37 s. The exact optimum gives them 7% of the chunks and gains 5%, which is less than the error of the rates. So the weights are now equal, and *k* minimizes that time for the slowest owner.
+
+**Wrong: the upper quartile as the reference.** In one real round, 55 sites became owners. The owners' submissions are slower than the others', so the rule for slow machines had probably removed enough of them for the quartile to be a medium link. That rule now compares only fast sites. Fast links also measured as little as 61%, so a further owner needs two thirds of the slowest one's rate instead of half.
+
+## One group
+
+72 sites formed four groups with six fast owners each. Partial sums are float64, eight times the size of `int8` codes, so they add 1 M to each fast link. And a failed owner makes its group upload a sixth of each update again, 16 s on a slow link, instead of 4 s for a 24th. Smaller sums would change the merged bytes, so the default `max_group_size` rose to 96. Larger studies keep their groups of 32, and a masked sum still holds at most 64 updates.
+
+The price is a heartbeat interval of 1.5 s instead of 1 s, and 0.2 more CPU seconds per round. Three real rounds each, with only fast owners, requests of 64 KB and no pings:
+
+| J-small | Commit | Busiest peer's model sizes sent |
+|---|---|---|
+| Four groups | 1.01, 2.56, 0.95 | 1.30 |
+| One group | 0.59, 0.65, 0.74 | 1.10 |
+
+## Failures
+
+| Cause | Change |
+|---|---|
+| One group waited a third of the failure timeout after a closed link. | The members report closed links, as those of several groups did. They wait 0.2 s for a reconnection. |
+| The leader kept a failed site's update only if periodic reports had proved it complete. A kill is now found before those, and a successor has none. | The update stays until an owner reports a part that it needs and cannot get. The bookkeeping of proofs is deleted. |
+| Before the seal, a failed site left the predicted list. | Its signed update stays by the same rule, and a successor adopts the prediction. |
+| Input backups needed 16 owners, and uneven links have few. | They need 16 members, because their cost is relative to an owner's whole traffic. |
+| Before the seal, sites uploaded all moved chunks again. | Only the unmerged ones |
+
+Two mistakes showed in the simulator. The reports of six failures arrived one by one and caused two new lists, so once one update is lost, those of all failed sites leave. And a group whose members had all failed had nobody to report, and stalled the round.
+
+A site that fails during its upload still costs a new gather, because its update is in the chunks so far. In J that can add up to 23 s, which gives the commit time that every round had before.

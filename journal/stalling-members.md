@@ -52,6 +52,8 @@ The planner inferred the slow member from who waited for whom. In small groups, 
 
 In both remaining seeds the slow leader's late directive made another owner seem to lag, so such a leader now blames no other sole owner.
 
+A later failure, in 1 of 150 seeds with groups of two, had a healthy site dropped 1.7 s after the seal, before any link was reported. An upload was exempt only if its group's owner was a bottleneck and the site itself was none, and the two reports of such a group can make both or neither one. Now every upload to fewer than three owners is exempt for three timeouts, unless its site is the reported end.
+
 ## Two failing seeds
 
 Neither was caused by a stalling member. In 400411 the simulator's own operator slept for up to eight intervals of 60 s, and the goal waited for seven. In 400575 a tick that only sent a heartbeat computed its next deadline before it, and the heartbeat made a recount of the model copies due.
