@@ -181,7 +181,8 @@ def test_majority_that_lost_its_state_is_pointed_to_a_successor_study(cluster):
 def test_disk_warns_before_it_is_full_and_then_at_every_site(cluster):
     found_study(cluster, weights=create_weights(50_000), round_interval_seconds=600, close_early=True)
     free_bytes_path = cluster.directory / "free_bytes"
-    free_bytes_path.write_text(str(102 * 200_200))
+    # The open round has allocated one of its two models.
+    free_bytes_path.write_text(str(101 * 200_200))
     patch = SMALL_DISK_PATCH.format(path=str(free_bytes_path))
     cluster.start(cluster[:2])
     cluster[2].start(command=create_patched_command(patch))

@@ -31,6 +31,8 @@ class DiskMaintenance:
         is_space_reserved: Callable[[], bool],
     ) -> None:
         self.free_bytes = store.files.get_free_bytes()
+        self.partial_bytes = 0
+        """The space that the open round and the downloads have taken from `free_bytes` already."""
         self.stored_lost_hashes = frozenset(database.read_value(LOST_MODELS_NAME, list[bytes]) or ())
         self._history = history
         self._store = store
@@ -91,7 +93,7 @@ class DiskMaintenance:
 
     async def _sweep_disk(self, is_current: bool) -> None:
         await self._store.remove_abandoned_partials(is_current)
-        self.free_bytes = await self._context.runtime.run_blocking(self._refill_reserve)
+        self.free_bytes, self.partial_bytes = await self._context.runtime.run_blocking(self._refill_reserve)
         if self.free_bytes < self._required_bytes:
             self._context.on_change()
         # The free space ignores quotas, so only an allocation shows that a disk is no longer full.
@@ -99,10 +101,10 @@ class DiskMaintenance:
         if is_full and self.free_bytes >= self._required_bytes and not self._is_space_reserved():
             await self._context.runtime.run_blocking(self._probe_space)
 
-    def _refill_reserve(self) -> int:
-        """Return the free bytes that remain."""
+    def _refill_reserve(self) -> tuple[int, int]:
+        """Return the free bytes that remain, and those of the partial files."""
         self._database.refill_reserve()
-        return self._store.files.get_free_bytes()
+        return self._store.files.get_free_bytes(), self._store.files.measure_partial_bytes()
 
     def _probe_space(self) -> None:
         self._store.files.open_partial(_PROBE_NAME)

@@ -77,6 +77,7 @@ class PeerView:
     model_round: int | None
     catch_up: CatchUpProgress | None
     free_bytes: int
+    partial_bytes: int
     missing_models: Mapping[int, bytes]
     lost_hashes: Collection[bytes]
     list_under_replicated_rounds: Callable[[], list[int]]
@@ -169,6 +170,7 @@ def create_view(peer: Peer) -> PeerView:
         model_round=peer.store.newest_round if peer.store.newest_round >= 0 else None,
         catch_up=_describe_catch_up(peer),
         free_bytes=peer.maintenance.free_bytes,
+        partial_bytes=peer.maintenance.partial_bytes,
         missing_models=peer.store.missing,
         lost_hashes=peer.model_replicas.lost_hashes,
         list_under_replicated_rounds=peer.model_replicas.list_under_replicated_rounds,

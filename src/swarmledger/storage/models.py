@@ -269,6 +269,14 @@ class ModelFiles:
     def get_free_bytes(self) -> int:
         return self._disk.get_free_bytes()
 
+    def measure_partial_bytes(self) -> int:
+        """Return the space that is allocated for incomplete models and differences."""
+        byte_count = 0
+        for name in self._disk.list_files("partial"):
+            with contextlib.suppress(FileNotFoundError):
+                byte_count += self._disk.open_file(f"partial/{name}").get_size()
+        return byte_count
+
     def get_dirty_pages(self) -> DirtyPages:
         return self._disk.get_dirty_pages()
 

@@ -34,7 +34,8 @@ def suggest_compression(view: PeerView, link_rate: float | None) -> str:
 
 
 def forecast_disk(view: PeerView) -> int | None:
-    return estimate_rounds_until_full(view.history, view.free_bytes, view.model_bytes, len(view.missing_models))
+    available_bytes = view.free_bytes + view.partial_bytes
+    return estimate_rounds_until_full(view.history, available_bytes, view.model_bytes, len(view.missing_models))
 
 
 def check_admission(view: PeerView) -> Iterator[Alert]:
