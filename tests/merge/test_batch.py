@@ -27,6 +27,9 @@ def test_checksum_is_the_xor_of_all_bytes():
     for size in range(200):
         buffers = generator.randbytes(size), generator.randbytes(1000)
         assert native.batch.xor_buffers(buffers) == functools.reduce(operator.xor, b"".join(buffers))
+    for size in (0, 1, 100, 2**17, 2**18 + 77):
+        data = generator.randbytes(size)
+        assert native.batch.copy_and_xor(data) == (data, functools.reduce(operator.xor, data, 0))
 
 
 @pytest.mark.parametrize("target_size", [5, 2**20])

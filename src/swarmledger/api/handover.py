@@ -26,7 +26,7 @@ from swarmledger.errors import RequestError
 from swarmledger.files import SECRET_MODE
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
-from swarmledger.storage.ranges import allocate_buffer, choose_batch_bytes, copy_ranges
+from swarmledger.storage.ranges import choose_batch_bytes
 
 BODY_IDLE_TIMEOUT_SECONDS = 60.0
 _MAX_CHANNEL_COUNT = 8
@@ -76,18 +76,21 @@ class Channel:
         with open(f"/proc/self/fd/{descriptor}", "rb", buffering=0) as file:
             self._send_descriptor(file.fileno())
 
-    def read_block(self, offset: int, max_byte_count: int) -> tuple[memoryview, bytes]:
-        """Wait in a thread for the trainer's block at `offset`. Return a private copy of it, and its checksum."""
+    def receive_block(self, offset: int, max_byte_count: int) -> tuple[memoryview, bytes]:
+        """Wait in a thread for the trainer's block at `offset`. Return its shared memory and its stated checksum."""
         with contextlib.suppress(OSError, struct.error):
             message = self._stream.recv(channels.BLOCK_MESSAGE.size + 1)
             sent_offset, byte_count, checksum = channels.BLOCK_MESSAGE.unpack(message)
             if sent_offset == offset and 0 < byte_count <= min(self.slot_bytes, max_byte_count):
-                block = allocate_buffer(byte_count)
-                copy_ranges(block, [(0, self._ring[self._slot_index * self.slot_bytes :][:byte_count])])
-                self._stream.send(channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT)
+                block = self._ring[self._slot_index * self.slot_bytes :][:byte_count]
                 self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
                 return block, checksum
         raise RequestError("upload_interrupted", "the update in shared memory ended early, stalled or has a bad block")
+
+    def release_slot(self) -> None:
+        """Let the trainer overwrite the oldest block. If it has disconnected, the next `receive_block` fails."""
+        with contextlib.suppress(OSError):
+            self._stream.send(channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT)
 
     def _send_descriptor(self, descriptor: int) -> None:
         rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", descriptor)

@@ -13,7 +13,7 @@ from swarmledger.api.handover import Channel
 from swarmledger.errors import RequestError
 from swarmledger.merge.checksums import compute_checksums
 from swarmledger.merge.schema import Buffer
-from swarmledger.round.blocks import Block, BlockSource, Jobs
+from swarmledger.round.blocks import Block, BlockSource, Jobs, copy_block
 
 
 class SharedBody(BlockSource, AsyncIterator[Buffer]):
@@ -29,7 +29,8 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
         """The trainer's checksum of each unverified block, by the `id` of its buffer."""
 
     async def __anext__(self) -> Buffer:
-        if (block := await asyncio.to_thread(self.take_block)) is None:
+        block, _ = await asyncio.to_thread(self.take_block)
+        if not block:
             raise StopAsyncIteration
         await asyncio.to_thread(self.verify_block, block)
         return block[0]
@@ -48,15 +49,19 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
         for _ in range(self.max_job_count):
             yield run_thread()
 
-    def take_block(self) -> Block | None:
+    def take_block(self) -> tuple[Block, int]:
         if self._offset == self._byte_count:
-            return None
-        data, checksum = self._channel.read_block(self._offset, self._byte_count - self._offset)
-        self._checksums[id(data)] = checksum
+            return [], 0
+        shared_data, stated_checksum = self._channel.receive_block(self._offset, self._byte_count - self._offset)
+        data, checksum = copy_block(shared_data)
+        self._checksums[id(data)] = stated_checksum
         self._offset += len(data)
-        return [data]
+        return [data], checksum
 
     def verify_block(self, block: Block) -> None:
+        """The slot is released here, outside the pipeline's lock. All earlier ones have been copied too."""
+        for _ in block:
+            self._channel.release_slot()
         if compute_checksums(block) != [self._checksums.pop(id(data)) for data in block]:
             raise RequestError("upload_interrupted", "the update in shared memory has a bad block")
 

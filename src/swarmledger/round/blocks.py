@@ -51,8 +51,8 @@ class BlockSource(abc.ABC):
         """Yield jobs that call `process_block` at least once per block. It returns False if no block was left."""
 
     @abc.abstractmethod
-    def take_block(self) -> Block | None:
-        """Return the next block, or None after the last one. One job at a time calls this."""
+    def take_block(self) -> tuple[Block, int]:
+        """Return the next block, which is empty after the last one, and its checksum. One job at a time calls this."""
 
     @abc.abstractmethod
     def verify_block(self, block: Block) -> None:
@@ -78,8 +78,9 @@ class StreamSource(BlockSource):
             self._blocks.append(block)
             yield self._runtime.run_compute(max(1, sum(map(len, block))), process_block)
 
-    def take_block(self) -> Block:
-        return self._blocks.popleft()
+    def take_block(self) -> tuple[Block, int]:
+        block = self._blocks.popleft()
+        return block, _compute_checksum(block)
 
     def verify_block(self, block: Block) -> None:
         """An HTTP body has no digests."""
@@ -174,11 +175,13 @@ class BlockPipeline:
         with self._lock:
             if self._errors:
                 return None
-            source_block = self._source.take_block() or []
+            source_block, checksum = self._source.take_block()
             if not (block := self._first_parts + source_block):
                 return None
-            self._first_parts = []
-            chunk_checksum = checksum = _compute_checksum(block)
+            if self._first_parts:
+                checksum ^= _compute_checksum(self._first_parts)
+                self._first_parts = []
+            chunk_checksum = checksum
             self._hasher.add_item((block, checksum))
             chunks = dict(itertools.chain.from_iterable(map(self._splitter.feed, block)))
             buffered_bytes = self._buffered_bytes + sum(map(len, block)) - sum(map(len, chunks.values()))
@@ -197,6 +200,13 @@ def _compute_checksum(buffers: Iterable[Buffer]) -> int:
         return native.batch.xor_buffers(tuple(buffers))
     checksums = (int(np.bitwise_xor.reduce(np.frombuffer(data, np.uint8))) for data in buffers)
     return functools.reduce(operator.xor, checksums, 0)
+
+
+def copy_block(data: Buffer) -> tuple[Buffer, int]:
+    """Return a copy of `data` and its checksum."""
+    if native.HAS_BATCH_IO:
+        return native.batch.copy_and_xor(data)
+    return (copy := bytearray(data)), _compute_checksum([copy])
 
 
 def _verify_checksum(buffers: Iterable[Buffer], expected_checksum: int) -> None:

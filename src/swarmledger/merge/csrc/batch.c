@@ -122,26 +122,47 @@ static PyObject *call_write_ranges(PyObject *module, PyObject *arguments) {
     return transfer_ranges(arguments, WRITE, 0);
 }
 
+static uint8_t xor_bytes(const uint8_t *data, size_t size) {
+    enum { LINE_BYTES = 64 };
+    uint8_t line[LINE_BYTES] = {0}, checksum = 0;
+    for (; size >= LINE_BYTES; data += LINE_BYTES, size -= LINE_BYTES)
+        for (int i = 0; i < LINE_BYTES; i++) line[i] ^= data[i];
+    while (size) checksum ^= data[--size];
+    for (int i = 0; i < LINE_BYTES; i++) checksum ^= line[i];
+    return checksum;
+}
+
 /* Takes a tuple of buffers. Returns the XOR of all their bytes. */
 static PyObject *call_xor_buffers(PyObject *module, PyObject *arguments) {
-    enum { LINE_BYTES = 64 };
     PyObject *tuple, *result = NULL;
     RangeList list = {0};
     if (PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple) && parse_ranges(&list, tuple, "y*")) {
-        uint8_t line[LINE_BYTES] = {0}, checksum = 0;
+        uint8_t checksum = 0;
         Py_BEGIN_ALLOW_THREADS
-        for (Range *range = list.ranges; range < list.ranges + list.count; range++) {
-            const uint8_t *data = range->buffer.buf, *end = data + range->buffer.len;
-            for (; end - data >= LINE_BYTES; data += LINE_BYTES)
-                for (int i = 0; i < LINE_BYTES; i++) line[i] ^= data[i];
-            while (data < end) checksum ^= *data++;
-        }
+        for (Range *range = list.ranges; range < list.ranges + list.count; range++)
+            checksum ^= xor_bytes(range->buffer.buf, range->buffer.len);
         Py_END_ALLOW_THREADS
-        for (int i = 0; i < LINE_BYTES; i++) checksum ^= line[i];
         result = PyLong_FromLong(checksum);
     }
     release_ranges(&list);
     return result;
+}
+
+/* Takes a buffer. Returns a copy and the XOR of its bytes, each piece of which is read while it is in the cache. */
+static PyObject *call_copy_and_xor(PyObject *module, PyObject *arguments) {
+    enum { PIECE_BYTES = 128 * 1024 };
+    Py_buffer source;
+    uint8_t checksum = 0;
+    if (!PyArg_ParseTuple(arguments, "y*", &source)) return NULL;
+    PyObject *copy = PyByteArray_FromStringAndSize(NULL, source.len);
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t offset = 0; copy && offset < source.len; offset += PIECE_BYTES) {
+        size_t size = Py_MIN(PIECE_BYTES, source.len - offset);
+        checksum ^= xor_bytes(memcpy(PyByteArray_AS_STRING(copy) + offset, (uint8_t *)source.buf + offset, size), size);
+    }
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&source);
+    return copy ? Py_BuildValue("Ni", copy, checksum) : NULL;
 }
 
 typedef uint64_t LaneSums __attribute__((vector_size(4 * SUM_LANE_COUNT)));
@@ -221,6 +242,7 @@ static PyMethodDef methods[] = {
     {"allocate_buffer", call_allocate_buffer, METH_VARARGS, NULL},
     {"copy_ranges", call_copy_ranges, METH_VARARGS, NULL},
     {"sum_buffers", call_sum_buffers, METH_VARARGS, NULL},
+    {"copy_and_xor", call_copy_and_xor, METH_VARARGS, NULL},
     {"xor_buffers", call_xor_buffers, METH_VARARGS, NULL},
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"write_ranges", call_write_ranges, METH_VARARGS, NULL},
