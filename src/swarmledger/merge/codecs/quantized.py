@@ -90,8 +90,9 @@ class _ExactLayout(ChunkLayout):
         return b"".join([memoryview(chunk)[part] for part in parts.exact_slices]) if parts.runs else chunk
 
 
-# A codec lasts for one round, and a layout for the study.
-get_exact_layout = functools.lru_cache(maxsize=4)(_ExactLayout)
+# A codec lasts for one round, and a layout for the study. A process may run many studies.
+CACHED_LAYOUT_COUNT = 64
+get_exact_layout = functools.lru_cache(maxsize=CACHED_LAYOUT_COUNT)(_ExactLayout)
 
 
 def subtract_vector_distance(layout: ModelLayout, index: int, chunk: Buffer, base: Buffer, total: float) -> float:

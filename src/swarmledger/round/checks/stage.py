@@ -19,7 +19,7 @@ from typing import Any, Generic, NamedTuple, TypeAlias, TypeVar
 
 from swarmledger.errors import SwarmLedgerError, TransientError
 from swarmledger.merge import native
-from swarmledger.merge.codecs.quantized import get_exact_layout
+from swarmledger.merge.codecs.quantized import CACHED_LAYOUT_COUNT, get_exact_layout
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.checks.health import KernelHealth
@@ -114,7 +114,7 @@ class StageCheck:
 _Outcome: TypeAlias = dict[int, ComputedChunk[DetailsT]] | SwarmLedgerError
 
 
-@functools.lru_cache(maxsize=4)
+@functools.lru_cache(maxsize=CACHED_LAYOUT_COUNT)
 def _list_chunk_kinds(layout: ModelLayout) -> list[int]:
     """Return a number for each chunk. Those with the same number pass through the same kernels."""
     numbers: dict[object, int] = {}
