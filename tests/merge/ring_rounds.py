@@ -42,7 +42,7 @@ class RingRound:
         self.profiles = {}
         for name, count in zip(self.updates, sample_counts or [1] * len(updates), strict=True):
             results = self.codec.measure_chunks(dict(enumerate(self.chunks[name])), self.base_chunks, count)
-            measurements, shares, _ = zip(*results.values(), strict=True)
+            measurements, shares, *_ = zip(*results.values(), strict=True)
             self.profiles[name] = UpdateProfile(count, math.sqrt(math.fsum(shares)), self.codec.summarize(measurements))
 
     def weigh_updates(self):

@@ -31,6 +31,7 @@ sys.exit(pytest.main(["-x", "-q", "-s", sys.argv[2]]))
     [
         *itertools.product(["codecs", "constraints", "delta", "int2", "ring"], ["", "NO_DISPATCH"]),
         ("int2", "NO_AVX512"),
+        ("ring", "NO_AVX512"),
     ],
 )
 @pytest.mark.long_running

@@ -105,6 +105,20 @@ def test_kernels_agree_on_every_finite_16_bit_value(dtype_name):
 
 
 @requires_native
+@pytest.mark.parametrize("code_bits", CODE_SIZES)
+def test_kernels_agree_on_a_run_with_several_tiles_of_noise_and_of_row_flags(code_bits):
+    count, generator = 5003, np.random.default_rng(0)
+    data, base = (generator.normal(size=count).astype(NUMPY_DTYPES["BF16"]).tobytes() for _ in range(2))
+    table = np.array([native.KERNEL_TYPES.index("BF16"), 0, count, 3, 0]).tobytes()
+    inputs = data, base, table, np.array([100.0]).data, data[:16], rotation.create_signs(b"", count), base[:16]
+    size = lanes.LANE_BYTES * (lanes.count_packed_lanes(count, code_bits) + -(-count // 3) + 2)
+    jobs = [payloads.PayloadEncoding(bytearray(size), np.empty(2).data, *inputs, code_bits, True, False) for _ in "ab"]
+    native.kernels.encode_payloads((jobs[0],))
+    payloads.encode_payloads((jobs[1],))
+    assert jobs[0].payload == jobs[1].payload
+
+
+@requires_native
 @pytest.mark.parametrize(
     "change",
     [
