@@ -14,7 +14,7 @@ from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.masking.earlier_sums import RoundSummary
-from swarmledger.protocol.deadlines import get_grace_seconds
+from swarmledger.protocol.deadlines import compute_median_link_rate, get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import (
     ChunkProbeRequest,
@@ -149,8 +149,15 @@ class DataPath:
             others = (seen for key, seen in self._detector.online.items() if key != self._links.key)
             self.session.gather.repeat_if_disputed(seen.status.merge_result for seen in others)
         self.session.advance_round(directive, self._list_announcements(), is_catching_up)
+        self._services.scheduler.is_download_yielding = self._is_upload_more_urgent()
         if self.probe.is_pending and has_quorum and self._probe_job.is_idle:
             self._start_probe()
+
+    def _is_upload_more_urgent(self) -> bool:
+        """The commit needs a slow site's upload, but not its download, whose queue delays the owners' requests."""
+        if not self.session.own_update.upload_remaining_fraction or (rate := self.bandwidth.link_rate) is None:
+            return False
+        return rate < tuning.MIN_OWNER_RATE_RATIO * (compute_median_link_rate(self._detector.online.values()) or 0)
 
     def _is_awaiting_approval(self) -> bool:
         """Members send a joiner heartbeats once its admission is approved, and refuse its requests until then."""

@@ -28,6 +28,12 @@ def is_upload_deferred(state: StudyState) -> bool:
     return settings.secure_aggregation and (state.previous_masked_list is None or settings.merge == "clipped_mean")
 
 
+def compute_median_link_rate(observations: Iterable[Observation]) -> float | None:
+    """Return the rate of the slowest link that the commit needs, in bytes per second."""
+    rates = [rate for seen in observations if (rate := seen.progress.link_bytes_per_second)]
+    return statistics.median_low(rates) if rates else None
+
+
 def compute_common_lead_seconds(
     settings: StudySettings, update_bytes: int, observations: Iterable[Observation]
 ) -> float:
@@ -37,11 +43,9 @@ def compute_common_lead_seconds(
     until its own upload was due would wait that much longer afterwards, and so would every other site. A secure round
     downloads nothing before its deadline. See journal/slow-majority.md.
     """
-    rates = [rate for seen in observations if (rate := seen.progress.link_bytes_per_second)]
-    if settings.secure_aggregation or not rates:
+    if settings.secure_aggregation or (rate := compute_median_link_rate(observations)) is None:
         return 0.0
-    max_seconds = _MAX_COMMON_LEAD_INTERVALS * settings.round_interval_seconds
-    return min(update_bytes / statistics.median_low(rates), max_seconds)
+    return min(update_bytes / rate, _MAX_COMMON_LEAD_INTERVALS * settings.round_interval_seconds)
 
 
 def compute_lead_seconds(

@@ -2,7 +2,6 @@
 
 A priority gets the part of the window that the higher ones leave, and at least `MIN_LANE_WINDOW_FRACTION` of it,
 because a source holds a request until the earlier stages have produced its chunks. The backfill gets an idle link only.
-
 A request that takes much longer than the window allows is overdue. It no longer counts against the window, its
 source gets fewer requests, and its chunks are hedged (`protocol/hedging.py`). A transfer that receives nothing has no
 queue to wait for, so its requests are *stalled*, and overdue, after about two round trips. So a slow or failed source
@@ -29,6 +28,7 @@ from swarmledger.transfer.sharing import SharedLink
 from swarmledger.transfer.windows import (
     BackfillWindow,
     compute_loopback_window_bytes,
+    compute_path_window_bytes,
     compute_request_bytes,
     compute_window_bytes,
     is_transfer_tail,
@@ -151,6 +151,7 @@ class _Lane:
     transfers: dict[Transfer, None] = dataclasses.field(default_factory=dict)
     sources: dict[Key, _Source] = dataclasses.field(default_factory=dict)
     bytes_in_flight: int = 0
+    overdue_bytes: int = 0
     duplicate_count: int = 0
     mean_latency_seconds: float = 0.0
 
@@ -173,6 +174,8 @@ class TransferScheduler:
     ) -> None:
         self.is_backfill_suspended = False
         """Set while a catch-up needs the link, also between its requests."""
+        self.is_download_yielding = False
+        """If set, a model's download gets no minimum window, and its overdue requests count against that."""
         self._backfill_window = BackfillWindow(tuning.MIN_REQUEST_BYTES)
         self._shared_link = shared_link
         self._layout = layout
@@ -230,6 +233,10 @@ class TransferScheduler:
             return compute_loopback_window_bytes(self._layout)
         return compute_window_bytes(self._layout, self._bandwidth.download_rate, self._router.links.round_trip_seconds)
 
+    def _get_yielding_window_bytes(self) -> float:
+        rate = self._bandwidth.download_rate
+        return compute_path_window_bytes(rate, self._router.links.round_trip_seconds) if rate else math.inf
+
     def _get_batch_size(self, transfer: Transfer, key: Key) -> int:
         """A request covers several chunks if the link is fast enough that the processor is the limit."""
         link, max_count = self._router.find_route(key), transfer.max_batch_size or get_max_request_chunks(self._layout)
@@ -262,6 +269,8 @@ class TransferScheduler:
                 lane_bytes = 0
             else:
                 lane_bytes = min(window_bytes, self._backfill_window.byte_count)
+            if lane is self._lanes[Priority.MODEL] and self.is_download_yielding:
+                lane_bytes = min(lane_bytes, self._get_yielding_window_bytes() - lane.overdue_bytes)
             if lane_bytes <= 0:
                 for transfer in lane.transfers:
                     transfer.progressed_at = now
@@ -370,6 +379,7 @@ class TransferScheduler:
         del self._requests[request]
         source.request_count -= 1
         source.overdue_count -= request.is_overdue
+        lane.overdue_bytes -= request.is_overdue * request.byte_count
         lane.add_bytes_in_flight(transfer, 0 if request.is_overdue else -request.byte_count)
         lane.duplicate_count -= request.is_duplicate and not request.is_stalled
         for index in reversed(request.indices):
@@ -404,6 +414,7 @@ class TransferScheduler:
             if not request.is_overdue and (is_stalled or now - request.started_at > overdue_seconds):
                 request.is_overdue = True
                 lane.add_bytes_in_flight(transfer, -request.byte_count)
+                lane.overdue_bytes += request.byte_count
                 source = lane.sources[request.source]
                 source.overdue_count += 1
                 source.request_limit = max(source.request_limit - 1, tuning.MIN_SOURCE_REQUEST_COUNT)

@@ -11,9 +11,14 @@ def compute_window_bytes(layout: ModelLayout, download_rate: float | None, round
     if download_rate is None:
         byte_count = min(layout.data_size, tuning.MAX_WINDOW_BYTES) / 8
     else:
-        byte_count = tuning.WINDOW_GAIN * download_rate * (round_trip_seconds + tuning.QUEUE_SECONDS)
+        byte_count = compute_path_window_bytes(download_rate, round_trip_seconds)
     min_bytes = min(tuning.MIN_WINDOW_BYTES, tuning.ROUTER_QUEUE_SECONDS * (download_rate or math.inf))
     return min(max(byte_count, min_bytes, 3 * max(layout.chunk_size, tuning.SLICE_BYTES)), tuning.MAX_WINDOW_BYTES)
+
+
+def compute_path_window_bytes(download_rate: float, round_trip_seconds: float) -> float:
+    """Return a window that fills the link if the sources reply at once, and queues little."""
+    return tuning.WINDOW_GAIN * download_rate * (round_trip_seconds + tuning.QUEUE_SECONDS)
 
 
 def compute_loopback_window_bytes(layout: ModelLayout) -> float:
