@@ -12,8 +12,8 @@ from pathlib import Path
 from benchmarks.workload import Workload
 
 DEFAULT_INTERVAL_SECONDS = 600
-# A peer's limit for owning chunks. It is not imported, because the drivers also run on earlier releases.
-MIN_OWNER_RATE_RATIO = 2 / 3
+# A peer's limit for the full owner weight. It is not imported, because the drivers also run on earlier releases.
+SIMILAR_RATE_RATIO = 2 / 3
 # With continuous churn, a change must be applied within this many rounds, including that of its proposal.
 MAX_CHANGE_ROUND_COUNT = 2
 _LARGEST_SITE_SHARE = 0.52
@@ -159,9 +159,9 @@ class Scenario:
         return self.spread_seconds * order[site_index] / max(1, self.peers - 1)
 
     def has_slowest_link(self, site_index: int) -> bool:
-        """Return whether to time the site's upload. That needs deadlines, and a link too slow for it to own chunks."""
+        """Return whether to time the site's upload. That needs deadlines, and a link too slow for a full share."""
         rates = self.link_mbit
-        return bool(self.interval and rates) and rates[site_index] == rates[-1] < MIN_OWNER_RATE_RATIO * rates[0]
+        return bool(self.interval and rates) and rates[site_index] == rates[-1] < SIMILAR_RATE_RATIO * rates[0]
 
     def get_fault(self, round_number: int) -> Fault | None:
         return next((fault for fault in self.faults if fault.round == round_number), None)

@@ -43,10 +43,12 @@ MIN_GRACE_SECONDS = 1.0
 ASSUMED_SUBMIT_BYTES_PER_SECOND = 256 * MIB
 # A sealed upload gets a grace period of at least this many failure timeouts, because its reports are that old.
 MIN_GRACE_TIMEOUTS = 1 / 2
-# Moves leave this part of a group's owners. Half as large a part of a group owns chunks however slow its links are.
+# This part of a group's owners keep their chunks however late they are.
 MIN_OWNER_FRACTION = 1 / 4
-# Links with this part of the slowest owner's rate own chunks too, because the measured rates of equal links differ.
-MIN_OWNER_RATE_RATIO = 2 / 3
+# This part of a group gets the full owner weight, so that no link carries more than eight shares.
+MIN_FAST_LINK_FRACTION = 1 / 8
+# A link with this part of another's rate counts as equally fast, because the measured rates of equal links differ.
+SIMILAR_RATE_RATIO = 2 / 3
 # An owner is slow if its submission or upload takes this many times the median. See journal/data-path.md.
 SLOW_OWNER_FACTOR = 1.6
 # A submission that exceeds the median by less differs only by scheduling noise.

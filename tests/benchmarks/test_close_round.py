@@ -16,7 +16,7 @@ REPOSITORY = Path(__file__).parents[2]
 
 
 def test_scenario_has_the_limit_of_the_peers():
-    assert scenario.MIN_OWNER_RATE_RATIO == tuning.MIN_OWNER_RATE_RATIO
+    assert scenario.SIMILAR_RATE_RATIO == tuning.SIMILAR_RATE_RATIO
 
 
 @pytest.mark.parametrize(

@@ -12,21 +12,21 @@ from tests.protocol.leader import Leader
 
 
 @pytest.mark.parametrize(
-    ("rates", "owner_count"),
+    ("rates", "expected_weights"),
     [
-        pytest.param(24 * [100] + 40 * [30] + 8 * [10], 24, id="fast third"),
-        pytest.param(15 * [100] + 40 * [30] + 8 * [10], 15, id="fast links that are fewer than a quarter"),
-        pytest.param([*range(61, 85)] + 40 * [31] + 8 * [10], 24, id="fast links that were measured too low"),
-        pytest.param(9 * [100] + 55 * [45] + 8 * [10], 64, id="too few fast links"),
-        pytest.param(2 * [10_000] + 38 * [100], 40, id="two links carry no whole round"),
-        pytest.param([*range(60, 100), None], 41, id="noisy equal links"),
+        pytest.param(24 * [100] + 40 * [30] + 8 * [10], 24 * [4] + 48 * [0], id="majority that only downloads"),
+        pytest.param(24 * [80] + 40 * [36] + 8 * [12], 24 * [4] + 40 * [1] + 8 * [0], id="majority with spare time"),
+        pytest.param(9 * [100] + 55 * [30] + 7 * [10], 9 * [4] + 55 * [1] + 7 * [0], id="few fast links"),
+        pytest.param(2 * [10_000] + 38 * [100], 40 * [4], id="two links carry no whole round"),
+        pytest.param([*range(64, 100), None], 37 * [4], id="noisy equal links"),
+        pytest.param([100, 10], [4, 0], id="two members"),
     ],
 )
-def test_owners_are_the_links_with_which_the_round_is_shortest(rates, owner_count):
+def test_owner_weights_equalize_the_transfer_times(rates, expected_weights):
     members = MemberSet([Member(str(index), index.to_bytes(32), None, b"") for index in range(len(rates))], 96)
     progresses = (SimpleNamespace(progress=SimpleNamespace(link_bytes_per_second=rate)) for rate in rates)
     weights = compute_owner_weights(members, members, dict(zip(members.keys, progresses, strict=True)), bool)
-    assert weights == bytes([4] * owner_count).ljust(len(rates), b"\0")
+    assert list(weights) == expected_weights
 
 
 def test_owners_are_not_slow_beside_the_members_with_slow_links():

@@ -49,10 +49,10 @@ def test_weights_follow_the_link_rates_until_the_first_upload():
     leader = Leader(5)
     leader.set_fields([3], link_bytes_per_second=85e6)
     leader.set_fields([4], link_bytes_per_second=80e6)
-    assert list(leader.run_until(-90).owner_weights) == [4, 4, 4, 4, 0]
+    assert list(leader.run_until(-90).owner_weights) == [4, 4, 4, 4, 1]
     leader.announce_updates([0])
     leader.set_fields([1], **SLOW_LINK)
-    assert list(leader.run_until(-80).owner_weights) == [4, 4, 4, 4, 0]
+    assert list(leader.run_until(-80).owner_weights) == [4, 4, 4, 4, 1]
 
 
 def test_first_estimates_drop_no_upload():

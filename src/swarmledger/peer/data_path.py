@@ -157,7 +157,7 @@ class DataPath:
         """The commit needs a slow site's upload, but not its download, whose queue delays the owners' requests."""
         if not self.session.own_update.upload_remaining_fraction or (rate := self.bandwidth.link_rate) is None:
             return False
-        return rate < tuning.MIN_OWNER_RATE_RATIO * (compute_median_link_rate(self._detector.online.values()) or 0)
+        return rate < tuning.SIMILAR_RATE_RATIO * (compute_median_link_rate(self._detector.online.values()) or 0)
 
     def _is_awaiting_approval(self) -> bool:
         """Members send a joiner heartbeats once its admission is approved, and refuse its requests until then."""

@@ -2,6 +2,7 @@
 
 import collections
 import heapq
+import itertools
 import math
 import statistics
 from collections.abc import Callable, Collection, Container, Iterable, Mapping
@@ -26,26 +27,32 @@ def compute_owner_weights(
     online: Mapping[Key, Observation],
     has_address: Callable[[Key], bool],
 ) -> bytes:
-    """Give equal shares to each group's members with fast links."""
+    """Return one weight per member, with which all owners of a group need about the same time."""
     weights = bytearray(len(members))
     for group in map(members.get_group, range(members.group_count)):
         keys = [key for key in group if key in candidate_keys]
-        keys = [key for key in keys if has_address(key)] or keys
-        for key in _select_fast_links(keys, online, len(group)):
-            weights[members.indices[key]] = FULL_OWNER_WEIGHT
+        ratios = _compute_rate_ratios([key for key in keys if has_address(key)] or keys, online)
+        load = _compute_fastest_load(ratios.values(), len(group))
+        for key, ratio in ratios.items():
+            weights[members.indices[key]] = max(0, round(FULL_OWNER_WEIGHT * (load * ratio - 1) / (load - 1)))
     return bytes(weights)
 
 
-def _select_fast_links(keys: Collection[Key], online: Mapping[Key, Observation], site_count: int) -> list[Key]:
-    """Return the owners with which the slowest one finishes first, and the members whose rates are similar or unknown.
-
-    One of k owners sends and receives 1 + (`site_count` - 2) / k updates.
-    """
+def _compute_rate_ratios(keys: Collection[Key], online: Mapping[Key, Observation]) -> dict[Key, float]:
+    """Return each link's rate relative to the fast links, which get 1. So do those without a rate."""
     rates = {key: rate for key in keys if (rate := online[key].progress.link_bytes_per_second)}
-    ranked_rates = list(enumerate(sorted(rates.values(), reverse=True), start=1))
-    options = ranked_rates[int(tuning.MIN_OWNER_FRACTION / 2 * len(rates)) :]
-    _, slowest_rate = min(options, key=lambda item: (1 + (site_count - 2) / item[0]) / item[1], default=(0, 0.0))
-    return [key for key in keys if rates.get(key, math.inf) >= tuning.MIN_OWNER_RATE_RATIO * slowest_rate]
+    fast_rate = sorted(rates.values(), reverse=True)[int(tuning.MIN_FAST_LINK_FRACTION * len(rates))] if rates else 1.0
+    ratios = {key: rates.get(key, fast_rate) / fast_rate for key in keys}
+    return {key: 1.0 if ratio >= tuning.SIMILAR_RATE_RATIO else ratio for key, ratio in ratios.items()}
+
+
+def _compute_fastest_load(ratios: Iterable[float], site_count: int) -> float:
+    """Return how many updates a fast link carries in each direction, if every owner's load is proportional to its rate.
+
+    An owner of the share s carries 1 + (`site_count` - 2) * s updates, and the shares add up to 1.
+    """
+    ratio_sums = enumerate(itertools.accumulate(sorted(ratios, reverse=True)), start=1)
+    return min(((max(site_count - 2, 1) + count) / ratio_sum for count, ratio_sum in ratio_sums), default=math.inf)
 
 
 def concentrate_weights(
@@ -83,7 +90,7 @@ def concentrate_weights(
 def find_slow_machines(state: StudyState, online: Mapping[Key, Observation], update_bytes: int) -> set[Key]:
     """Return the members whose last submission took unusually long, at most `MAX_SLOW_MACHINE_FRACTION` of them.
 
-    Only those with fast links are compared, because the others own no chunks, which shortens their submissions.
+    Only those with fast links are compared, because the others own few chunks, which shortens their submissions.
 
     Every round waits for the slowest submission, and an owner's work would double it. Without that work a member's
     submission is shorter, so a member that owns no chunks must be nearly as fast as the median to get some again.
@@ -91,8 +98,8 @@ def find_slow_machines(state: StudyState, online: Mapping[Key, Observation], upd
     A secure round also waits for every upload, so a submission that is shorter than its upload delays nothing.
     """
     members = state.members
-    keys = _select_fast_links([key for key in online if key in members], online, len(members))
-    progresses = {key: online[key].progress for key in keys}
+    ratios = _compute_rate_ratios([key for key in online if key in members], online)
+    progresses = {key: online[key].progress for key, ratio in ratios.items() if ratio == 1}
     seconds = {key: item.submit_seconds for key, item in progresses.items() if item.link_bytes_per_second}
     # With several groups, a moved chunk's partial sums need a relay. That pays only if the seal awaits the submission.
     if not seconds or (members.group_count > 1 and not state.settings.close_early):

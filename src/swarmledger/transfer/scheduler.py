@@ -99,6 +99,7 @@ class Transfer:
     window_bytes: float = math.inf
     """A further limit on `bytes_in_flight`. Timely replies double it per round trip, as in TCP's slow start."""
     bytes_in_flight: int = 0
+    issued_at: float = -math.inf
     progressed_at: float = 0.0
     delivered_at: float | None = None
     has_failed_request: bool = False
@@ -111,6 +112,13 @@ class Transfer:
     queues: dict[Key | None, collections.deque[int]] = dataclasses.field(default_factory=dict)
     requests: dict[int, list[_Request]] = dataclasses.field(default_factory=dict)
     issued_counts: collections.Counter[Key] = dataclasses.field(default_factory=collections.Counter)
+
+    def get_turn(self, source: Key) -> float:
+        """Return the rank of the next request to `source`. The lowest chunks go first, except those of updates.
+
+        A slow site starts early and is far ahead, but its link must not be idle while the others catch up.
+        """
+        return self.issued_at if self.priority is Priority.UPDATES else self.issued_counts[source]
 
     def take_indices(self, source: Key | None, max_count: int) -> list[int]:
         queue, indices = self.queues.get(source), list[int]()
@@ -280,13 +288,13 @@ class TransferScheduler:
             used_bytes += lane.bytes_in_flight
 
     def _fill_window(self, lane: _Lane, window_bytes: float, now: float) -> None:
-        candidates: list[tuple[int, int, float, int, Key, Transfer]] = []
+        candidates: list[tuple[int, float, float, int, Key, Transfer]] = []
         for transfer in lane.transfers:
             for key in dict.fromkeys((*transfer.queues, *transfer.holders)) if transfer.missing else ():
                 if key is not None:
                     source = lane.sources.get(key) or lane.sources.setdefault(key, _Source(self._random.random()))
                     if source.can_take_request(now):
-                        rank = source.request_count, transfer.issued_counts[key], source.tie_breaker, len(candidates)
+                        rank = source.request_count, transfer.get_turn(key), source.tie_breaker, len(candidates)
                         candidates.append((*rank, key, transfer))
         heapq.heapify(candidates)
         while candidates and lane.bytes_in_flight < window_bytes:
@@ -295,7 +303,7 @@ class TransferScheduler:
             has_capacity = source.can_take_request(now) and transfer.bytes_in_flight < transfer.window_bytes
             if has_capacity and (indices := self._choose_chunks(transfer, key)):
                 self._start_request(transfer, key, indices, now)
-                rank = source.request_count, transfer.issued_counts[key], tie_breaker, number
+                rank = source.request_count, transfer.get_turn(key), tie_breaker, number
                 heapq.heappush(candidates, (*rank, key, transfer))
 
     def _choose_chunks(self, transfer: Transfer, key: Key) -> list[int]:
@@ -342,6 +350,7 @@ class TransferScheduler:
         for index in request.indices:
             transfer.requests.setdefault(index, []).append(request)
         transfer.issued_counts[request.source] += len(request.indices)
+        transfer.issued_at = now
         lane.sources[request.source].request_count += 1
         lane.duplicate_count += request.is_duplicate
         lane.add_bytes_in_flight(transfer, request.byte_count)
