@@ -32,7 +32,6 @@ from swarmledger.torch.state import (
     map_parameters_to_state_names,
     map_tensors,
     normalize_name,
-    pause_garbage_collection,
 )
 from swarmledger.torch.streams import ModelReceiver, copy_tensors, offer_tensors
 from swarmledger.torch.tensor_access import ModuleTensors
@@ -94,7 +93,6 @@ class Replica:
                     self.guard.record_committed_model()
                 self.receiver.clear()
 
-    @pause_garbage_collection()
     def load_committed_model(self, restored_names: Collection[str]) -> None:
         """Load the receiver's model. `restored_names` are the local tensors that an earlier process has trained."""
         match = self.selection.match_file(self.receiver.tensors, allow_cast=False)
@@ -212,7 +210,6 @@ class Replica:
                 tensors |= copy_to_cpu({name: current_tensors[name] for name in names})
             return replace_values(self._module.state_dict(), tensors)
 
-    @pause_garbage_collection()
     def check_tensor_names(self, state: Tensors | None = None) -> None:
         """Raise if the module has lost a tensor of the study, or has gained one since `on_train_begin`."""
         state = get_state(self._module) if state is None else state
@@ -236,7 +233,6 @@ class Replica:
     def get_committed_tensor(self, file_name: str) -> torch.Tensor:
         return self._match.values[self._match.shared_names[file_name]]
 
-    @pause_garbage_collection()
     def export_update(self) -> LazyWeights:
         """Call it on every rank. The result has the committed model's names, and reads the module when it is used."""
         state = self._shared_tensors.export_tensors()
@@ -247,7 +243,6 @@ class Replica:
         with use_mode(self._module, is_training=True):
             load_tensors(self._module, ranks.broadcast_tensors(self._shared_tensors.export_tensors), allow_resize=True)
 
-    @pause_garbage_collection()
     def check_update(self) -> str | None:
         """Raise if the script has broken the contract. Return the name of a tensor with a non-finite value."""
         state = get_state(self._module)

@@ -36,7 +36,6 @@ from swarmledger.torch.state import (
     is_finite,
     map_modules_by_prefix,
     normalize_name,
-    pause_garbage_collection,
     remove_wrapper_components,
 )
 
@@ -64,7 +63,6 @@ class FileMatch(NamedTuple):
 class TensorSelection:
     """The classification of an unwrapped module's state. All names of a tied tensor have the same class."""
 
-    @pause_garbage_collection()
     def __init__(self, module: torch.nn.Module, local_tensors: Patterns, ranks: RankGroup | None = None) -> None:
         self._module = module
         self.shards = ShardGroup(module, ranks)

@@ -1,11 +1,10 @@
 """A module's `state_dict`, under names without the prefixes that wrappers add, and comparisons of its tensors."""
 
 import cmath
-import gc
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, nullcontext
+from collections.abc import Callable, Collection, Mapping
+from contextlib import nullcontext
 from typing import Any, TypeGuard, TypeVar
 
 import ml_dtypes
@@ -96,16 +95,6 @@ def _check_members(module: torch.nn.Module) -> None:
             raise SwarmLedgerError(f"{name or 'the model'} is sharded: {SHARDING_REMEDY}")
         if isinstance(value, torch.nn.UninitializedParameter):
             raise SwarmLedgerError(f"{describe_tensor(name)} of a lazy module has no shape; run one forward pass first")
-
-
-@contextmanager
-def pause_garbage_collection() -> Iterator[None]:
-    """A pass over many tensors creates enough temporary objects for several collections of the whole process."""
-    with ExitStack() as stack:
-        if gc.isenabled():
-            stack.callback(gc.enable)
-            gc.disable()
-        yield
 
 
 def map_tensors(function: Callable[[str], Result], tensors: Mapping[str, torch.Tensor]) -> dict[str, Result]:

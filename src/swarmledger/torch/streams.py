@@ -40,7 +40,6 @@ from swarmledger.torch.state import (
     convert_to_tensor,
     get_state,
     map_tensors,
-    pause_garbage_collection,
 )
 from swarmledger.torch.termination import defer_signals
 
@@ -92,7 +91,6 @@ class ModelReceiver:
     def clear(self) -> None:
         self.tensors, self.overwritten_names, self._buffers = {}, {}, []
 
-    @pause_garbage_collection()
     def _allocate_tensors(self, specs: Sequence[TensorSpec], state_names: StateNames) -> None:
         shard_names = self._shards.whole_shapes.keys()
         state = get_state(self._module) if shard_names else {}
