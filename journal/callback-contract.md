@@ -58,6 +58,16 @@ A single change of a few values can still pass as training. Together, the checks
 - A Hugging Face callback may swap an EMA in for an evaluation. The checksum shows which callback did, so only that one gets its weights back in `on_evaluate`.
 - A buffer that is registered as None counts as existing, because caches are declared that way.
 
+## Size
+
+The goal was 900 lines fewer than the 7,165 of 0.4.0. The three callbacks have 8,620, so **it is missed by about 2,350 lines**.
+
+The contract removed `weight_swaps.py` and `added_submodules.py` (496 lines) and the frameworks' inference. Its guard, tensor access and hooks take 700. Sharding and streaming added over 530, and local tensors at a revert, quantized bases and untrained tensors over 300.
+
+A second search found almost nothing to delete. Outside code for several ranks, `tests/client` executes all but about 70 lines, most of them refusals of bad arguments, and `vulture` found one unused attribute. Merging the duplicates saved about 50 lines: retry loops, searches of the heap, broadcasts, and the lookup of parameters and rates. Moving the session, the pacing and the hooks out of `callback.py` took it from 580 to 450 lines, and cost about as many in new headers.
+
+The rest implements documented behavior: 1,500 lines for local tensors, 900 for schedules, and 1,100 for the two frameworks. The first-step check stays, because the guard cannot see a restoration inside a step. Only ending some of that behavior would reach the goal.
+
 ## Replaced tests
 
 | Former test | Now |

@@ -62,10 +62,12 @@ The copy is cheaper for a trainer that trains in place, and spreads over the cor
 
 The digests come from the peer's manifest, which it computed from bytes that match the model hash. After a mismatch the client requests the model over HTTP, so that the peer finds the damage itself and repairs it.
 
+A thread now reads and hashes up to 8 MiB in one native call, instead of 1 MiB in two. That is 270 releases of the GIL for 2.15 GB instead of 4,300, each of which [can cost 70 µs in series](large-models.md#roofline). Its own gain was not timed.
+
 ## Finding the peer
 
 Descriptors need a Unix socket. An abstract one does not cross network namespaces, and any local user can take its name. A permanent one in the site directory would make `shutil.copytree` fail on a killed peer's site. So the peer creates a socket with a random name for each authorized request for a channel, and removes it once the trainer has sent the channel's secret ID. The token never travels on that socket, and each transfer is still an HTTP request, so authorization, errors and retries have one implementation.
 
 ## The callbacks
 
-They already passed views of CPU tensors, and load with one copy. But their check for non-finite values, `isfinite().all()`, allocated several temporaries per tensor: 1.46 CPU seconds for 800 MB. A finite sum proves the same in 0.04 s. Tensors on a GPU are still copied to newly allocated host memory before a submit; that was not measured.
+They already passed views of CPU tensors, and load with one copy. But their check for non-finite values, `isfinite().all()`, allocated several temporaries per tensor: 1.46 CPU seconds for 800 MB. A finite sum proves the same in 0.04 s. Tensors on a GPU pass through [pinned buffers](trainer-memory.md#cuda).

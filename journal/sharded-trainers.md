@@ -11,7 +11,7 @@
 | Whole local tensors on every rank | Not built. Replicated buffers differ between ranks, so the ranks would decide differently how often to gather, and deadlock. |
 | **`get_state` returns this rank's shards** | Chosen. All comparisons, snapshots and restorations work on plain tensors without communication. |
 
-Whole tensors are needed in four places: the update, the download, the hashes of frozen tensors, and the files of local tensors. All four run on rank 0, while the other ranks wait in `run_on_rank_zero`. That wait already served requests, for a checkpoint in `on_merged_model`. So rank 0 requests a batch of at most 16 MiB, or one tensor, whenever it needs it. A repeated upload after a restart of the peer needed no code.
+The whole values are needed in four places: the update, the download, the hashes of frozen tensors, and the files of local tensors. All four run on rank 0, while the other ranks wait in `run_on_rank_zero`. That wait already served requests, for a checkpoint in `on_merged_model`. So rank 0 requests a batch of at most 32 MiB whenever it needs it. A tensor above 8 MiB moves in ranges of rows, and only the files of local tensors need it in one piece. A repeated upload after a restart of the peer needed no code.
 
 A shard's position comes from `__create_chunk_list__`, which `torch.distributed.checkpoint` uses too. The ranks exchange their positions once, and refuse a tensor that they do not cover exactly. That admits FSDP2, HSDP, tensor parallelism and their combination, and refuses partial placements and pipeline parallelism.
 
@@ -26,6 +26,12 @@ The ranks do not talk to the peer themselves. It takes an update as one ordered 
 - Only some shards of a tensor may change, become non-finite or get a gradient. The ranks combine those flags before each update.
 - A hook that runs a forward pass or saves a checkpoint needs all ranks, so `on_merged_model` and `on_revert` run on each.
 - `use_committed_model` stays free of communication. What it writes to local tensors is stored with the next update, or at the end.
+
+## The timeouts at 2.15 GB
+
+Two runs of `benchmarks.large_model --ranks 4` had timed out, and a hang was not excluded. With a longer timeout the same code finished in 220 s on three shared cores, of which the callback blocked for 56 s. The stacks showed the rest: to check the models, every rank gathered every tensor three times per round, and hashed the whole model. Those tensors also counted as rank 0's memory.
+
+The benchmark now samples each rank's own shards, and only rank 0 hashes, one shard at a time. With that and the ranges of rows, the run took 115 s on the same cores, and rank 0 held 0.30 models beside its module instead of 0.62. Its committed shard is 0.25. The two changes were not measured apart.
 
 ## Tests
 

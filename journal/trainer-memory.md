@@ -30,7 +30,7 @@ The committed model is needed between two merges: for validations and checkpoint
 
 The module's submitted update is not needed after the commit. If the download fails, the overwritten tensors are restored from the committed copy. That copy's buffer is reused only if no view of it is left, so a checkpoint that a thread is still writing stays intact, for the price of a second buffer.
 
-Only a tensor whose load is a plain copy is overwritten. A layer with its own load code gets its tensors through `load_state_dict` as before. A tensor on an accelerator, with other strides or in shards passes through a buffer of 16 MiB, or of its own size.
+Only a tensor whose load is a plain copy is overwritten. A layer with its own load code gets its tensors through `load_state_dict` as before. A tensor on an accelerator, with other strides or in shards passes through buffers of 32 MiB in all, in ranges of rows.
 
 A signal's handler may save a checkpoint while threads write to the module, or raise in the middle of a copy or a collective operation. One function, `defer_signals`, delays all handlers for such a block, none of which waits for the peer.
 
@@ -44,6 +44,38 @@ A signal's handler may save a checkpoint while threads write to the module, or r
 | Large copies use huge pages. | 0.2 CPU seconds per GB instead of 1.0 |
 | Copies, comparisons and sums use the cores that PyTorch's threads leave idle, as under `torchrun`'s `OMP_NUM_THREADS=1`. | Not measured alone |
 
-Rank 0 of four [sharded](sharded-trainers.md) ranks needed 0.66 models with 800 MB, of which 0.25 is its committed shard. Single tensors of 50 MB, which the benchmark gathers too, weigh heavily at that size. A run with 2.15 GB did not finish in 170 s on four overloaded cores.
+## Evaluations
 
-An evaluation of the local weights, or a validation between two merges, still copies the trained weights, because the callback undoes whatever its forward passes write. The peak is then 2 models. `Client` keeps 2 as well, since the previous task's arrays belong to the script.
+An evaluation of the local weights, or a validation between two merges, must copy the trained weights, because the callback undoes whatever its forward passes write. The peak was 2 models.
+
+| Option | Result |
+|---|---|
+| Swap the module with the committed copy | Not built. A write in the block would destroy the committed values, and a checkpoint's writer may hold views of them. |
+| Copy only the tensors that earlier evaluations have changed | Not built. An embedding's `max_norm` may first apply to the trained values. |
+| `torch._lazy_clone` | Not built. The writer gets the new storage, which FSDP and the guard's samples would not follow. |
+| One unnamed file | 0.5 to 1.5 s per GB in one thread, against 0.2 CPU seconds in memory |
+| **One unnamed file per core, above 256 MiB** | 0.4 to 1.2 CPU seconds per GB, and 3.3 in a first run. The peak with 805 MB is 1.08 models. |
+
+The copy still occupies the page cache, but the kernel can write it out instead of killing the trainer. The price is those CPU seconds in each evaluation, and disk writes if it is long. The files are in `TMPDIR`, because a site directory may be on a network. Without room there, the copy is in memory as before.
+
+## `Client`
+
+The loop's variable still holds the previous task while the next model arrives, and its arrays belong to the script. No default can reuse them, so the peak stays at 2.02 models. With `destination`, the download goes into the script's own arrays, and the peak beside them is 0.08 with 805 MB.
+
+## CUDA
+
+Each copy between a CUDA tensor and the CPU, of 1 MiB or more, passes through PyTorch's cached pinned buffers in ranges of 8 MiB, on the caller's stream. A comparison stops at the first range that differs, where it used to copy the whole tensor to new memory. The committed copy itself is not pinned: PyTorch rounds such an allocation up to a power of two, and never frees it.
+
+**This code has not run on a GPU.** On the CPU, tensors with other strides take the same ranges, but not the pinned buffers. `tests/differential/test_large_tensors.py` uses CUDA and a second stream if it can, `benchmarks.large_model --device cuda` times a round, and `benchmarks.model_quality language-model` measures each encoding at 202 million parameters. That workload has only run at a toy size.
+
+## 20,000 tensors
+
+A round costs the callback about 0.2 ms of CPU time per tensor on a loaded machine, in 15 walks over the module and about 30 small calls per tensor. No single one has more than a quarter.
+
+| Change | CPU seconds per round |
+|---|---|
+| Before | 5.7 to 6.6 |
+| Tensors that the download has overwritten are not loaded again, and parameters are matched by name before their storage | 3.8 to 5.7 |
+| No garbage collection during the walks, which had taken 0.8 to 1.3 s | 3.7 to 4.2. The collections only moved, so this was removed. |
+
+Only a cache of the module's structure across rounds would remove the rest. It was not built, because a script may replace any layer or tensor, and noticing that is the purpose of the walks.
