@@ -60,7 +60,7 @@ In `lossless`, the last `fsync` took 0.1 s in the first round and 5.4 s in the s
 
 **The targets of 3 s, and of 1.3 times the disk's time, are not met.** The table predates the shorter lock and the decoder for AVX2.
 
-## Result
+## Result of those changes
 
 The second `int2` round of K on AVX2. The first two rows alternated.
 
@@ -69,9 +69,44 @@ The second `int2` round of K on AVX2. The first two rows alternated.
 | 0.4.0, float32, without the checks | 14.2, 12.2, 13.7 | 0.22 |
 | All changes above, float32 | 12.0, 11.7, 11.8 | 0.27 |
 | The same, bfloat16, one run | 11.2 | 0.30 |
-| Jobs and requests of 8 MiB ([not adopted](../experiments/large-jobs.patch)), float32, one run | 8.8 | 0.33 |
+| Jobs and requests of 8 MiB, float32, one run | 8.8 | 0.33 |
 
 On four shared cores, a catch-up of 1.1 GB at 1 Gbit/s took 10.7 s from the start of the process, against the link's 8.8 s. After a kill halfway it fetched 0.51 models, in 10.9 s. 4.5 GB was not measured.
+
+## Larger batches, and fewer digests
+
+A profile of the peer (`perf`, and `py-spy --gil`) corrected the estimate above. Beside the handovers, the interpreter itself held the GIL for 4.5 s per round on Zen 5, or 1.1 ms per chunk. No function had a tenth of that. Each native call evicts the interpreter from the core's caches, so the first chunk of a batch is the expensive one, and larger batches save more than their handovers.
+
+| Change | Effect by itself |
+|---|---|
+| A batch is 1/256 of a large model, up to 16 MiB. A request covers up to 16 MiB of the model, but on loopback at most 4 MiB of encoded chunks, and is decoded in parts. Chunks that are stored together share an extent, and are copied without the GIL. | Interpreter 4.5 to 3.3 s with two sites. Peer's memory 0.30 to 0.44 models. |
+| Six compute threads instead of eight, and a quarter of the scratch memory above 1 GiB | Peer's memory 0.26 and 0.30 with four sites on AVX2, in float32 and bfloat16 |
+| glibc's threshold for `mmap` is 32 MiB | It was 8 MiB, so each of the new buffers would have been faulted in again. Not timed. |
+| A merge reads its inputs once, and verifies them after both runs | One read and one BLAKE3 pass over the spilled inputs. Not timed alone. |
+| bfloat16 sums are rounded to odd in float32, `int2` amplitudes are found in 32-bit keys, and flags are packed with `movemask` | Relative to the unchanged `int2` decoder, with AVX-512 disabled: applying codes 0.88 to 0.53, writing records 2.5 to 2.2 |
+| **Local copies are verified by Fletcher-4** (`merge/checksums.py`): the ring's blocks, the gather's read-back and the base of both stages | 0.12 s per pass instead of BLAKE3's 0.46 with AVX-512. It replaces 3.25 of the peer's 5.3 passes and the one in the trainer's filling thread, and adds one. |
+| A block's XOR is taken during its copy, and its slot is released outside the pipeline's lock | Three waits under the lock instead of five |
+| Deltas are encoded in the batch's work space | A result takes at most a chunk's size instead of twice that. Not timed. |
+| Each round gets a new scratch file | The kernel writes an inode 30 s after its first change, so a reused file reached the disk. Not timed alone. |
+| The gather writes the full file to an idle disk, two windows at a time | The disk starts one gather earlier. That gains nothing once it is the bound. |
+| A resumed download verifies its file in batches on all compute threads | CATCHUP |
+
+The checksum came from a run with one site on 32 idle AVX2 cores. Its submission still took 4.5 s, and its two passes over the merged file about 3 s each. Both sequential stages contained a BLAKE3 pass, which without AVX-512 is about as slow as the SHA-256 beside it. A checksum is recorded only for bytes that then pass their digest, and a chunk from another peer is always hashed.
+
+`sync_file_range` reports a write error once, so the gather waits for its last window before it returns. Without that wait, a later `fsync` succeeded over dropped pages, which `test_write_error_that_the_gather_takes_from_a_window_loses_no_page` detects.
+
+RESULTS
+
+### Tried or considered, and not built
+
+| Option | Reason |
+|---|---|
+| Chains of differences, so that short rounds skip full files | The base and the new model of four sites are 17 GB of dirty pages. That exceeds the kernel's limit of 12 GB, so it would write the skipped files anyway. A site would also need two more models of disk space, and one corrupt file would lose a whole chain. |
+| A native function per stage, with both runs and their comparison | It would hold a second copy of the chunk formats and of the checks, which the fault injection cannot reach. |
+| Running each kernel twice inside one native call | It halves the Python of a stage, but a bit that flips between a kernel and the digest would pass. |
+| Mapping the base instead of reading it | It saves two copies, but a read error would kill the peer with SIGBUS. |
+| A maximum per lane for the amplitude of `int8` blocks | Built. It was no faster, and was removed. |
+| Choosing the 16-bit delta before computing the codes | It would save a third of an `int8` encoding of bfloat16, but could double the bytes of a sparse update. |
 
 ## Overlapping the two SHA-256 passes
 
@@ -96,7 +131,7 @@ The owners still pause at `max_distance_ratio` times the `min_updates`-th larges
 
 ## Not built
 
-- Worker processes, or a native pipeline that takes a block from the ring to the scratch without Python. Only these remove the limit of the GIL.
+- Worker processes, which would remove the limit of the GIL.
 - Hashing the model from the decoded buffers instead of reading the file back. It saves 0.7 CPU seconds, but nothing would then verify the write.
 - A cheaper check than the second computation, which costs 1.0 s with float32 and 2.5 s with bfloat16.
 
