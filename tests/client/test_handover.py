@@ -267,7 +267,7 @@ def test_peer_signs_no_block_that_changed_after_the_trainer_sent_it(peer, monkey
         return checksums
 
     with monkeypatch.context() as patch, pytest.raises(HttpStatusError) as error, open_channel(peer) as channel:
-        patch.setattr(handover, "compute_checksums", sum_and_overwrite)
+        patch.setattr("swarmledger.merge.checksums.compute_checksums", sum_and_overwrite)
         put_update(peer, channel, lambda request: channel.send_update(parts, 60, request))
     assert error.value.code == "upload_interrupted" and not peer.has_update(1)
     complete_round(Client(peer.path))

@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Any
 
 from swarmledger import channels
-from swarmledger.merge.checksums import compute_checksums
 from swarmledger.processes import close_after_fork
 
 _RECONNECT_SECONDS = 60.0
@@ -85,6 +84,9 @@ class Channel:
             filled_slot_count -= 1
 
     def _send_block(self, pieces: list[memoryview], update_offset: int) -> None:
+        # The commands that only call the API import this module, and start faster without NumPy.
+        from swarmledger.merge.checksums import compute_checksums
+
         offset = slot_offset = self._slot_index * self._slot_bytes
         for piece in pieces:
             self._ring[offset : offset + len(piece)] = piece
