@@ -148,7 +148,7 @@ class OwnUpdate:
         try:
             async with asyncio.timeout(timeout_seconds):
                 rank = compute_rank(indices[0], self._state.members)
-                await self._services.pacer.acquire_send_budget(rank, byte_count)
+                await self._services.pacer.acquire_update_budget(rank, byte_count)
         except TimeoutError:
             raise RpcError(
                 f"the link had no capacity for the chunks {indices} within {timeout_seconds:.1f} s"

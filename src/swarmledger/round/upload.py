@@ -15,7 +15,7 @@ class Upload:
     def __init__(
         self, key: Key, chunk_count: int, bandwidth: BandwidthEstimator, count_other_bytes: Callable[[], int] = int
     ) -> None:
-        """`count_other_bytes` returns the bytes that the site's other studies have sent over the same link."""
+        """`count_other_bytes` is `Pacer.count_other_bytes`. The reported rate includes those bytes."""
         self._key = key
         self._chunk_count = chunk_count
         self._bandwidth = bandwidth

@@ -55,10 +55,15 @@ class Pacer:
         self._bucket = bucket or TokenBucket()
         self._loop = asyncio.get_running_loop()
         self._arrival_numbers = itertools.count()
-        self._granted_byte_count = 0
+        self._update_byte_count = 0
 
     def count_other_bytes(self) -> int:
-        return self._bucket.granted_byte_count - self._granted_byte_count
+        """Return the bytes that the link has carried beside this study's updates: merged chunks, and other studies."""
+        return self._bucket.granted_byte_count - self._update_byte_count
+
+    async def acquire_update_budget(self, rank: int, byte_count: int) -> None:
+        await self.acquire_send_budget(rank, byte_count)
+        self._update_byte_count += byte_count
 
     async def acquire_send_budget(self, rank: int, byte_count: int) -> None:
         if self.bandwidth.capacity or self._bucket.is_used_by_other(self):
@@ -66,7 +71,6 @@ class Pacer:
             heapq.heappush(self.waiters, (rank, next(self._arrival_numbers), byte_count, future))
             self._bucket.add_waiter(self)
             await future
-        self._granted_byte_count += byte_count
         self._bucket.granted_byte_count += byte_count
 
     async def pace_reply(self, reply: BulkReply, rank: int, expected_bytes: int) -> BulkReply:
