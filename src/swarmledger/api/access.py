@@ -33,6 +33,8 @@ TRAINER_ROUTES = frozenset(
         ("PUT", "/v1/rounds/{round}/update"),
         ("GET", "/v1/rounds/{round}/evaluations"),
         ("PUT", "/v1/rounds/{round}/evaluation"),
+        ("GET", "/v1/statistics/{name}"),
+        ("PUT", "/v1/statistics/{name}"),
         ("POST", "/v1/trainer/start"),
         ("POST", "/v1/trainer/end"),
         ("POST", "/v1/trainer/lease"),

@@ -32,6 +32,7 @@ _MODULE_BY_COMMAND = {
     "study": "governance",
     "proposal": "governance",
     "code": "code",
+    "statistics": "statistics",
     "token": "tokens",
     "agent": "agent",
     "cluster": "cluster",

@@ -196,6 +196,8 @@ def _print_summary(summary: dict[str, Any], as_json: bool, conclusion: str) -> N
     for version in summary.get("code_versions", ()):
         code_text = f"the code {version['code']['hash']}" if version["code"] else "no code"
         print_line(f"The updates of rounds {version['first_round']} to {version['last_round']} declared {code_text}.")
+    for name, statistic in summary.get("statistics", {}).items():
+        print_line(f"The statistic {name!r} has the totals of {len(statistic['members'])} sites.")
     if evaluations := summary.get("evaluations"):
         rows = [row for evaluation in evaluations for row in _format_score_rows(evaluation)]
         print_table([["EVALUATED BY", "SAMPLE COUNT", "METRICS"], *rows])

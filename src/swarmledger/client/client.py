@@ -8,15 +8,18 @@ import contextlib
 import functools
 import os
 import time
-from collections.abc import Generator, Mapping
+from collections.abc import Generator, Iterable, Mapping
 from pathlib import Path
 from typing import Any, Self, SupportsIndex
+
+from numpy.typing import ArrayLike, NDArray
 
 from swarmledger.client.buffers import prepare_spare_buffer
 from swarmledger.client.http import DEFAULT_TIMEOUT_SECONDS, ApiConnection, HttpStatusError
 from swarmledger.client.model import Model, WeightReceiver, Weights, download_model, read_into_arrays, read_weights
 from swarmledger.client.presence import TrainerLease, announce_training
 from swarmledger.client.retry import MIN_DELAY_SECONDS, Backoff, logger
+from swarmledger.client.statistics import create_submission, fetch_total, send_submission
 from swarmledger.client.task import Outcome, Task, fetch_outcome
 from swarmledger.client.update import Metrics, create_evaluation
 from swarmledger.code_hash import check_code_hash, get_declared_code_hash
@@ -35,7 +38,7 @@ Status = dict[str, Any]
 class Client:
     """Connects to the peer of `site_directory`, or without it to SWARMLEDGER_URL with SWARMLEDGER_TOKEN_FILE.
 
-    With `dry_run`, `Task.submit` and `submit_evaluation` check their arguments as the peer would and send nothing.
+    With `dry_run`, `Task.submit` and the `submit_*` methods check their arguments and send nothing.
     Unless `preprocessing_fingerprint` equals the study's setting, the client gets no task and reports no score.
     """
 
@@ -154,6 +157,25 @@ class Client:
     def get_evaluations(self, round_number: int) -> list[dict[str, Any]]:
         """Return the `member`, `sample_count` and `metrics` of every score of the model of `round_number`."""
         return list(self._connection.request_json("GET", f"/v1/rounds/{round_number}/evaluations")["evaluations"])
+
+    def submit_statistics(
+        self,
+        name: str,
+        arrays: Mapping[str, ArrayLike],
+        members: Iterable[str] | None = None,
+        timeout_seconds: float | None = 300,
+    ) -> None:
+        """Add this site's counts or sums, masked, to the statistic `name`. Retries outages for `timeout_seconds`.
+
+        `members` names the contributors, by default every member. The call may be repeated, but not with other values.
+        """
+        body = create_submission(name, arrays, members)
+        if not self.dry_run:
+            send_submission(self._connection, name, body, timeout_seconds)
+
+    def get_statistics(self, name: str, timeout_seconds: float | None = 300) -> dict[str, NDArray[Any]]:
+        """Return the totals of the statistic `name`. Waits up to `timeout_seconds` for the last contributor."""
+        return fetch_total(self._connection, name, timeout_seconds)
 
     def poll_task(self) -> Task | None:
         """Return the open round's task if the peer has no update for it, and otherwise None. Does not wait or retry.

@@ -2,7 +2,8 @@
 
 A bundle holds the genesis, the entries and certificates up to the model's round, the sites' signed scores of the
 model, and a readable summary. It has later entries only up to the admission of a site that scored the model, the last
-change of the links between such keys, or the last revert that decides whether the study continued from the model.
+change of the links between such keys, the last revert that decides whether the study continued from the model, or the
+last release of a statistic, which may be in a decision after the last entry.
 Verification recomputes the summary from the entries, so no part of a bundle can be edited unnoticed, except for
 `unknown_after_round`, which is the statement of the site that wrote it.
 """
@@ -16,7 +17,7 @@ import msgspec
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.checkpoint import Departure, record_departures
 from swarmledger.ledger.encoding import DECODE_ERRORS, LEDGER_FORMAT_VERSION, encode_value
-from swarmledger.ledger.entry import Evaluation, UpdateHeader, find_masked_list
+from swarmledger.ledger.entry import CommittedDecision, Evaluation, UpdateHeader, find_masked_list
 from swarmledger.ledger.formats.format_1 import ENTRY_VIEW_FIELDS
 from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.genesis import Genesis, format_genesis, parse_genesis
@@ -40,6 +41,12 @@ from swarmledger.site.bundle_file import Bundle, iterate_bundle_entries, parse_b
 from swarmledger.site.entry_verification import decode_entry, verify_entries
 from swarmledger.site.model_file import ProgressCallback, ignore_progress
 from swarmledger.site.reader import SiteReader
+from swarmledger.site.statistics import (
+    find_last_release,
+    list_statistic_decisions,
+    summarize_statistics,
+    verify_decisions,
+)
 
 RecordT = TypeVar("RecordT")
 
@@ -82,16 +89,19 @@ def create_bundle(reader: SiteReader, model_round: int, on_progress: ProgressCal
     last_round = max(find_last_admission(reader.history, model_round, scores), find_last_link_change(reader, scores))
     if any(target_round < model_round < round_number for round_number, target_round in reverts.items()):
         last_round = max(last_round, *reverts)
+    release_round = find_last_release(reader)
+    last_round = max(last_round, min(release_round, reader.committed_round))
+    decisions = list_statistic_decisions(reader) if release_round > reader.committed_round else []
     outline = Outline(last_round, {number: target for number, target in reverts.items() if number <= last_round})
     contents = reader.iterate_encoded_entries(last_round)
     summary, model = _summarize_entries(
-        reader.genesis, contents, outline, model_round, LEDGER_FORMAT_VERSION, on_progress
+        reader.genesis, contents, decisions, outline, model_round, LEDGER_FORMAT_VERSION, on_progress
     )
     summary["evaluations"] = summarize_scores(*model, scores, LEDGER_FORMAT_VERSION)
     if reader.database_error is not None or reader.fork is not None:
         _mark_incomplete(summary, reader.committed_round)
-    encoded_scores = ([encode_value(record) for record in records] for records in scores)
-    return Bundle(LEDGER_FORMAT_VERSION, summary, format_genesis(reader.genesis), *encoded_scores)
+    encoded_records = ([encode_value(record) for record in records] for records in (*scores, decisions))
+    return Bundle(LEDGER_FORMAT_VERSION, summary, format_genesis(reader.genesis), *encoded_records)
 
 
 def read_bundle(path: Path) -> tuple[Bundle, Outline]:
@@ -116,7 +126,10 @@ def verify_bundle(
     if type(model_round) is not int or not 0 <= model_round <= outline.entry_count:
         raise SwarmLedgerError("the summary's field 'round' differs from the signed entries")
     contents = iterate_bundle_entries(path, {})
-    summary, model = _summarize_entries(genesis, contents, outline, model_round, bundle.format_version, on_progress)
+    decisions = _decode_records(bundle.decisions, CommittedDecision, "a decision")
+    summary, model = _summarize_entries(
+        genesis, contents, decisions, outline, model_round, bundle.format_version, on_progress
+    )
     summary["evaluations"] = summarize_scores(*model, scores, bundle.format_version)
     if type(known_round := bundle.summary.get("unknown_after_round")) is int and rules.audits_incomplete_ledgers:
         _mark_incomplete(summary, max(known_round, outline.entry_count))
@@ -156,6 +169,7 @@ def _record_code(versions: list[dict[str, Any]], state: StudyState, update_count
 def _summarize_entries(
     genesis: Genesis,
     contents: Iterable[bytes],
+    decisions: Iterable[CommittedDecision],
     outline: Outline,
     model_round: int,
     format_version: int,
@@ -169,7 +183,7 @@ def _summarize_entries(
     contributors: dict[Key, dict[str, Any]] = {}
     code_versions: list[dict[str, Any]] = []
     first_rounds, departures, scoreboard = {genesis.model_hash: 0}, dict[Key, Departure](), Scoreboard()
-    rules = get_format_rules(format_version)
+    rules, state, entry = get_format_rules(format_version), history.state, None
     for state, committed in verify_entries(history.state, contents):
         entry, entry_count = committed.entry, entry_count + 1
         first_rounds.setdefault(entry.model_hash, entry.round)
@@ -208,6 +222,7 @@ def _summarize_entries(
         on_progress(1)
     if (entry_count, reverts) != outline:
         raise SwarmLedgerError("the entries changed while they were read")
+    statistics = summarize_statistics(verify_decisions(apply_entry(state, entry) if entry else state, decisions))
     names = {key: item.name for key, item in departures.items() if item.round > first_rounds[history.state.model_hash]}
     names |= later_names | {member.key: member.name for member in history.state.members}
     reverting_rounds = [rounds.stop for rounds in list_reverted_ranges(reverts) if model_round in rounds]
@@ -221,6 +236,7 @@ def _summarize_entries(
         **({"frozen_tensors": frozen_tensors} if frozen_tensors else {}),
         "contributors": sorted(contributors.values(), key=lambda item: (item["member"], item["first_round"])),
         **({"code_versions": code_versions} if any(item["code"] for item in code_versions) else {}),
+        **({"statistics": statistics} if statistics else {}),
         "last_round": entry_count,
         "reverted_by": next(iter(reverting_rounds), None),
         "entry": entry_view,

@@ -11,6 +11,7 @@ from typing import Any, BinaryIO
 import ijson
 import msgspec
 
+from swarmledger import tuning
 from swarmledger.documents import DocumentError, check_values, convert_document
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import MAX_GENESIS_BYTES, encode_json, open_atomically
@@ -19,6 +20,8 @@ from swarmledger.ledger.encoding import check_format_version
 _BUFFER_BYTES = 1024 * 1024
 # The genesis is the largest part, and the summary and the scores have a few values per member.
 _MAX_PART_BYTES = 2 * MAX_GENESIS_BYTES
+# Twice the commands that a finished study may commit, which allows for base64 and the certificates.
+_MAX_DECISION_BYTES = 2 * tuning.FINISHED_LOG_LIMIT_FACTOR * tuning.MAX_ROUND_COMMAND_BYTES
 
 _Events = Iterator[tuple[str, Any]]
 
@@ -31,6 +34,8 @@ class Bundle(msgspec.Struct, forbid_unknown_fields=True):
     genesis: dict[str, Any]
     evaluations: list[bytes] = []
     next_updates: list[bytes] = []
+    decisions: list[bytes] = []
+    """Those after the last entry, if they release a statistic."""
 
 
 class _LimitedReader:
@@ -70,6 +75,9 @@ def iterate_bundle_entries(path: Path, fields: dict[str, Any]) -> Iterator[bytes
                 while (event := next(events))[0] != "end_array":
                     reader.byte_count = 0
                     yield convert_document(_build_value(event, events), bytes)
+            elif key == "decisions":
+                byte_count, reader.byte_count = reader.byte_count, -_MAX_DECISION_BYTES
+                fields[key], reader.byte_count = _build_value(event, events), byte_count
             else:
                 fields[key] = _build_value(event, events)
         next(events, None)

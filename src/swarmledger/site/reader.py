@@ -10,6 +10,7 @@ from typing import Any, Self
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.commands.records import list_evaluations
+from swarmledger.ledger.commands.statistic_records import Statistics
 from swarmledger.ledger.commands.studies import Catalog
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import CommittedDecision, CommittedEntry, Entry, Evaluation
@@ -68,8 +69,11 @@ class SiteReader:
         """The addresses that members have announced, which override those in the ledger."""
         self.studies: Catalog = ()
         """A consortium's proposals, with the decisions of the open round."""
+        self.decisions: list[CommittedDecision] = []
+        """Those of the open round."""
         self.database_error: str | None = None
         self._database: Database | None = None
+        self._open_statistics: Statistics = ()
         try:
             is_original = is_original_directory(self.disk)
             file_damage = self.disk.find_header_damage() or self.disk.find_log_damage(is_original=is_original)
@@ -113,11 +117,12 @@ class SiteReader:
         with contextlib.suppress(LedgerError):
             for committed in decisions:
                 state = apply_decision(state, committed.decision)
+                self.decisions.append(committed)
         evaluations = database.read_values(EVALUATION_PREFIX, Evaluation) + list_evaluations(state.list_commands())
         self.pending_evaluations = list({item.signature: item for item in evaluations}.values())
         records = database.read_values(APPROVALS_PREFIX, SignedApprovals) if state.needs_import else []
         self.addresses = {record.signer: record.address for record in records} | dict(state.command_state.addresses)
-        self.studies = state.command_state.studies
+        self.studies, self._open_statistics = state.command_state.studies, state.command_state.statistics
 
     def __enter__(self) -> Self:
         return self
@@ -129,6 +134,11 @@ class SiteReader:
     @property
     def committed_round(self) -> int:
         return self.history.state.round
+
+    @property
+    def statistics(self) -> Statistics:
+        """Those after `decisions`."""
+        return self._open_statistics if self.decisions else self.history.state.command_state.statistics
 
     @property
     def is_empty(self) -> bool:
@@ -222,6 +232,6 @@ class SiteReader:
 
     def _load_intact_prefix(self, last_round: int = 2**62) -> None:
         if self._database is not None:
-            self.history = create_history(self._database, self.genesis)
+            self.history, self.decisions = create_history(self._database, self.genesis), []
             with contextlib.suppress(CorruptDatabaseError):
                 replay_entries(self._database, self.history, last_round)

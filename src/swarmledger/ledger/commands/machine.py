@@ -21,6 +21,12 @@ from swarmledger.ledger.commands.records import (
     SetAddress,
     verify_command,
 )
+from swarmledger.ledger.commands.statistic_records import StatisticOperation
+from swarmledger.ledger.commands.statistics import (
+    abandon_statistics,
+    apply_statistic_operation,
+    check_statistic_operation,
+)
 from swarmledger.ledger.commands.studies import apply_study_operation, check_study_operation, follow_members
 from swarmledger.ledger.commands.study_records import StudyOperation
 from swarmledger.ledger.encoding import LedgerError
@@ -62,7 +68,7 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
     if not commands:
         return state
     addresses, approvals, progress = dict(state.addresses), ApprovalTable(context), state.import_progress
-    studies, members = state.studies, context.configuration.members
+    studies, statistics, members = state.studies, state.statistics, context.configuration.members
     for command in commands:
         match operation := command.operation:
             case ChangeApprovals():
@@ -78,6 +84,8 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
                 signer = members.get_member(command.signer)
                 signer = replace(signer, address=addresses.get(signer.key, signer.address))
                 studies = apply_study_operation(studies, members, signer, operation)
+            case _ if isinstance(operation, StatisticOperation):
+                statistics = apply_statistic_operation(context, statistics, command.signer, operation)
     next_sequences = dict(state.next_sequences) | {command.signer: command.sequence + 1 for command in commands}
     return replace(
         approvals.create_state(),
@@ -85,6 +93,7 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
         addresses=tuple(addresses.items()),
         import_progress=progress,
         studies=studies,
+        statistics=statistics,
     )
 
 
@@ -102,6 +111,7 @@ def end_round(context: CommandContext, admitted_keys: Collection[Key], applied: 
         addresses=tuple(item for item in state.addresses if item[0] in remaining_keys),
         import_progress=ImportProgress(),
         studies=follow_members(state.studies, members, applied) if applied else state.studies,
+        statistics=abandon_statistics(state.statistics, members) if applied else state.statistics,
     )
 
 
@@ -120,6 +130,8 @@ def _check_operation(context: CommandContext, operation: Operation) -> None:
                 _check_evaluated_round(context, evaluation.round)
         case _ if isinstance(operation, StudyOperation):
             check_study_operation(operation)
+        case _ if isinstance(operation, StatisticOperation):
+            check_statistic_operation(operation)
 
 
 def _check_evaluated_round(context: CommandContext, round_number: int) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from swarmledger.ledger.commands.statistic_records import StatisticOperation, Statistics
 from swarmledger.ledger.commands.study_records import StudyOperation, StudyProposal
 from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.evaluation import Evaluation
@@ -50,7 +51,7 @@ class ImportRecords(Record, frozen=True, tag=3):
     evaluations: tuple[Evaluation, ...] = ()
 
 
-Operation = ChangeApprovals | Evaluate | SetAddress | ImportRecords | StudyOperation
+Operation = ChangeApprovals | Evaluate | SetAddress | ImportRecords | StudyOperation | StatisticOperation
 
 
 class Command(SignedRecord, frozen=True):
@@ -89,6 +90,7 @@ class CommandState(Record, frozen=True):
     import_progress: ImportProgress = ImportProgress()
     studies: tuple[StudyProposal, ...] = ()
     """Those of a consortium."""
+    statistics: Statistics = ()
 
 
 def sign_command(signer: Signer, sequence: int, operation: Operation) -> Command:

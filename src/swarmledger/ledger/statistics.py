@@ -1,0 +1,175 @@
+"""The arrays of a pooled statistic, and the integer in which the sites' values are added without rounding.
+
+A site's values are the lanes of one integer. A lane holds its value in units of the type's smallest step, plus a bias
+that makes it non-negative. No value may exceed the type's maximum divided by the number of contributors, so no total
+overflows its lane or its type. The integer is multiplied by a prime, so a total with a remainder shows a fault.
+"""
+
+import math
+import struct
+import sys
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+
+from swarmledger.ledger.encoding import LedgerError, Record
+
+MAX_NAME_BYTES = 100
+MAX_ARRAY_COUNT = 256
+MAX_DIMENSION_COUNT = 8
+MAX_SITE_PAYLOAD_BYTES = 512 * 1024
+# Every member stores each contributor's payload, in a round whose commands may take 8 MiB.
+MAX_PAYLOAD_BYTES = 4 * 1024 * 1024
+
+_CHECK_PRIME = 2**64 - 59
+_CHECK_BYTES = 8
+
+Dtype = Literal["int64", "float64"]
+
+
+class _LaneFormat(NamedTuple):
+    byte_count: int
+    units_per_one: int
+    max_units: int
+    struct_code: str
+
+
+_LANE_FORMATS = {
+    "int64": _LaneFormat(8, 1, 2**63 - 1, "q"),
+    "float64": _LaneFormat(263, 2**1074, int(sys.float_info.max) * 2**1074, "d"),
+}
+
+
+class ArraySpec(Record, frozen=True):
+    name: str
+    dtype: Dtype
+    shape: tuple[int, ...]
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    def describe(self) -> str:
+        return f"{self.dtype} with shape {list(self.shape)}"
+
+
+Layout = tuple[ArraySpec, ...]
+"""Sorted by name."""
+
+
+class ArrayValues(msgspec.Struct, forbid_unknown_fields=True):
+    """One array of a request, with its `values` in row-major order. Without a `shape`, it is a vector."""
+
+    dtype: Dtype
+    values: list[int | float]
+    shape: tuple[int, ...] | None = None
+
+
+def check_name(subject: str, name: str) -> None:
+    if not (name.isprintable() and 0 < len(name.encode()) <= MAX_NAME_BYTES):
+        raise LedgerError(f"{subject} must be 1 to {MAX_NAME_BYTES} bytes of printable text, got {name[:110]!r}")
+
+
+def create_layout(arrays: Mapping[str, ArrayValues]) -> Layout:
+    layout = tuple(
+        ArraySpec(name, array.dtype, (len(array.values),) if array.shape is None else array.shape)
+        for name, array in sorted(arrays.items())
+    )
+    check_layout(layout)
+    for spec in layout:
+        if (value_count := len(arrays[spec.name].values)) != spec.size:
+            raise LedgerError(f"the array {spec.name!r} is {spec.describe()}, but has {value_count} values")
+    return layout
+
+
+def check_layout(layout: Layout, contributor_count: int = 1) -> None:
+    if not 0 < len(layout) <= MAX_ARRAY_COUNT:
+        raise LedgerError(f"a statistic must have 1 to {MAX_ARRAY_COUNT} arrays, got {len(layout)}")
+    if (names := [spec.name for spec in layout]) != sorted(set(names)):
+        raise LedgerError("the names of a statistic's arrays are not distinct and ascending")
+    for spec in layout:
+        check_name("an array's name", spec.name)
+        if len(spec.shape) > MAX_DIMENSION_COUNT or min(spec.shape, default=1) < 1:
+            raise LedgerError(
+                f"the array {spec.name!r} has the shape {list(spec.shape[:20])}; expected at most "
+                f"{MAX_DIMENSION_COUNT} dimensions, each of at least 1"
+            )
+    max_bytes = min(MAX_SITE_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES // contributor_count)
+    if (byte_count := count_payload_bytes(layout) - _CHECK_BYTES) > max_bytes:
+        costs = " and ".join(f"{lane.byte_count} per {dtype} value" for dtype, lane in _LANE_FORMATS.items())
+        scope = f" with {contributor_count} contributors" if max_bytes < MAX_SITE_PAYLOAD_BYTES else ""
+        raise LedgerError(
+            f"the arrays take {byte_count} bytes, at {costs}; the limit is {max_bytes}{scope}, so split them over "
+            "several names"
+        )
+
+
+def count_payload_bytes(layout: Layout) -> int:
+    return _CHECK_BYTES + sum(spec.size * _LANE_FORMATS[spec.dtype].byte_count for spec in layout)
+
+
+def encode_arrays(layout: Layout, arrays: Mapping[str, ArrayValues], contributor_count: int) -> bytes:
+    """Return a site's unmasked payload."""
+    check_layout(layout, contributor_count)
+    lanes = []
+    for spec in layout:
+        lane_format = _LANE_FORMATS[spec.dtype]
+        bias = lane_format.max_units // contributor_count
+        for index, value in enumerate(arrays[spec.name].values):
+            if not (isinstance(value, int) if spec.dtype == "int64" else math.isfinite(value)):
+                raise LedgerError(
+                    f"value {index} of the array {spec.name!r} must be a finite {spec.dtype}, got {value}"
+                )
+            numerator, denominator = value.as_integer_ratio()
+            if abs(units := numerator * (lane_format.units_per_one // denominator)) > bias:
+                raise LedgerError(
+                    f"value {index} of the array {spec.name!r} is {value}; with {contributor_count} contributors, a "
+                    f"magnitude above {_convert_units(spec.dtype, bias)} could overflow the {spec.dtype} total"
+                )
+            lanes.append((units + bias).to_bytes(lane_format.byte_count))
+    return (int.from_bytes(b"".join(lanes)) * _CHECK_PRIME).to_bytes(count_payload_bytes(layout))
+
+
+def add_payloads(payload: bytes, terms: Iterable[int]) -> bytes:
+    """Add modulo the payload's range, in which a uniform term hides the payload."""
+    return (sum(terms, int.from_bytes(payload)) & ((1 << 8 * len(payload)) - 1)).to_bytes(len(payload))
+
+
+def decode_total(layout: Layout, payload_sum: bytes, contributor_count: int) -> bytes | None:
+    """Return the totals as little-endian int64 and float64 values, or None if the masks have not cancelled."""
+    quotient, remainder = divmod(int.from_bytes(payload_sum), _CHECK_PRIME)
+    if remainder or quotient.bit_length() > 8 * (len(payload_sum) - _CHECK_BYTES):
+        return None
+    lanes, offset, parts = quotient.to_bytes(len(payload_sum) - _CHECK_BYTES), 0, []
+    for spec in layout:
+        lane_format = _LANE_FORMATS[spec.dtype]
+        bias, width = lane_format.max_units // contributor_count * contributor_count, lane_format.byte_count
+        start, offset = offset, offset + spec.size * width
+        units = [int.from_bytes(lanes[index : index + width]) - bias for index in range(start, offset, width)]
+        if max(units) > bias:
+            return None
+        parts.append(struct.pack(_get_struct_format(spec), *(_convert_units(spec.dtype, item) for item in units)))
+    return b"".join(parts)
+
+
+def describe_total(layout: Layout, total: bytes) -> dict[str, Any]:
+    """Return each array of the result of `decode_total` as nested lists, or as a number if it has no dimension."""
+    sums, offset = {}, 0
+    for spec in layout:
+        sums[spec.name] = _nest_values(iter(struct.unpack_from(_get_struct_format(spec), total, offset)), spec.shape)
+        offset += struct.calcsize(_get_struct_format(spec))
+    return sums
+
+
+def _convert_units(dtype: Dtype, units: int) -> int | float:
+    """Python's division of two integers rounds once, to the nearest float."""
+    return units if dtype == "int64" else units / _LANE_FORMATS[dtype].units_per_one
+
+
+def _get_struct_format(spec: ArraySpec) -> str:
+    return f"<{spec.size}{_LANE_FORMATS[spec.dtype].struct_code}"
+
+
+def _nest_values(values: Iterator[int | float], shape: tuple[int, ...]) -> Any:
+    return [_nest_values(values, shape[1:]) for _ in range(shape[0])] if shape else next(values)

@@ -1,0 +1,147 @@
+"""This site's submissions to pooled statistics, and their totals. `ledger/commands/statistics.py` has the rules.
+
+A submission keeps nothing on the disk. Each step follows from the committed state, so a repeated request continues it.
+"""
+
+import functools
+from collections.abc import Collection, Mapping
+from typing import Any
+
+from swarmledger.errors import RequestError
+from swarmledger.ledger.commands.statistic_records import (
+    SALT_SIZE,
+    AddStatistic,
+    DeclareStatistic,
+    Definition,
+    Statistic,
+    StatisticOperation,
+)
+from swarmledger.ledger.commands.statistics import (
+    create_statistic,
+    describe_missing_total,
+    describe_statistic,
+    find_statistic,
+)
+from swarmledger.ledger.encoding import LedgerError, hash_value
+from swarmledger.ledger.members import MemberSet, normalize_name
+from swarmledger.ledger.statistics import ArrayValues, Layout, check_name, create_layout, encode_arrays
+from swarmledger.masking.statistics import compute_digest, mask_payload
+from swarmledger.peer.peer import Peer
+from swarmledger.peer.queries import (
+    refuse_if_forked,
+    require_known_end,
+    require_membership,
+    require_recovery,
+    wait_for_leader_log,
+)
+from swarmledger.text import format_list
+
+
+async def submit_statistics(
+    peer: Peer, name: str, arrays: Mapping[str, ArrayValues], member_names: Collection[str] | None
+) -> dict[str, Any]:
+    """Return once the log has this site's masked `arrays`. Without `member_names`, every member contributes."""
+    _refuse_consortium(peer)
+    names = None if member_names is None else set(map(normalize_name, member_names))
+    try:
+        check_name("a statistic's name", name)
+        layout = create_layout(arrays)
+        require_recovery(peer)
+        await wait_for_leader_log(peer)
+        while isinstance(result := await _create_operation(peer, name, layout, arrays, names), StatisticOperation):
+            await peer.commands.submit_command(functools.partial(lambda operation, _: operation, result))
+    except LedgerError as error:
+        raise RequestError("invalid_statistics", str(error)) from error
+    return {"members": list(result.member_names), "missing_members": result.list_missing_names()}
+
+
+async def wait_for_total(peer: Peer, name: str, wait_seconds: float) -> dict[str, Any]:
+    def has_ended() -> bool:
+        statistic = _find_committed_statistic(peer, name)
+        return statistic is not None and not statistic.payload_sum
+
+    _refuse_consortium(peer)
+    if not await peer.stepper.wait_until(has_ended, wait_seconds):
+        await wait_for_leader_log(peer)
+    refuse_if_forked(peer)
+    if (statistic := _find_committed_statistic(peer, name)) is not None and statistic.total:
+        return describe_statistic(statistic)
+    if statistic is not None and statistic.failure is not None:
+        raise RequestError("abandoned", describe_missing_total(statistic, name))
+    require_known_end(peer)
+    require_membership(peer)
+    raise RequestError("not_released", describe_missing_total(statistic, name))
+
+
+async def _create_operation(
+    peer: Peer, name: str, layout: Layout, arrays: Mapping[str, ArrayValues], member_names: set[str] | None
+) -> StatisticOperation | Statistic:
+    """Return the submission's next command, or the statistic once it has this site's values."""
+    refuse_if_forked(peer)
+    require_membership(peer)
+    state, definition = peer.history.state, None
+    if (statistic := _find_committed_statistic(peer, name)) is None:
+        selection = b"" if member_names is None else _select_members(state.members, member_names)
+        definition = Definition(layout, peer.runtime.create_token(SALT_SIZE), hash_value(state.members.keys), selection)
+        statistic = create_statistic(state, state.command_state.statistics, name, definition)
+    _check_contributors(peer, statistic, member_names)
+    _check_same_layout(statistic, layout)
+    payload = await peer.runtime.run_blocking(lambda: encode_arrays(layout, arrays, len(statistic.keys)))
+    index, digest = statistic.keys.index(peer.key), compute_digest(peer.signer, statistic, payload)
+    if not statistic.digests[index]:
+        return DeclareStatistic(name, digest, definition)
+    if statistic.digests[index] != digest:
+        raise RequestError(
+            "conflicting_statistics",
+            f"{peer.config.name!r} has submitted other values to the statistic {name!r}, which cannot be changed; "
+            "repeat those values, or use a new name at every site",
+        )
+    if statistic.added_flags[index]:
+        return statistic
+    masked = await peer.runtime.run_blocking(lambda: mask_payload(peer.signer, state.study_id, statistic, payload))
+    return AddStatistic(name, masked)
+
+
+def _find_committed_statistic(peer: Peer, name: str) -> Statistic | None:
+    return find_statistic(peer.history.state.command_state.statistics, name)
+
+
+def _refuse_consortium(peer: Peer) -> None:
+    if peer.history.genesis.is_consortium:
+        raise RequestError(
+            "bad_request", "a consortium has no statistics; use a study's directory, SITE_DIR/studies/NAME"
+        )
+
+
+def _select_members(members: MemberSet, names: set[str]) -> bytes:
+    indices = {member.name: index for index, member in enumerate(members)}
+    if not names or not names <= indices.keys():
+        raise LedgerError(f"members must name members of the study, got {sorted(names - indices.keys())[:10]}")
+    return sum(1 << indices[name] for name in names).to_bytes(-(-len(members) // 8), "little")
+
+
+def _check_contributors(peer: Peer, statistic: Statistic, member_names: set[str] | None) -> None:
+    """A site's values enter a total of selected sites only if its own request names them."""
+    subject, names = f"the statistic {statistic.name!r}", format_list(statistic.member_names)
+    if statistic.failure is not None:
+        raise RequestError("abandoned", describe_missing_total(statistic, statistic.name))
+    if peer.key not in statistic.keys:
+        raise LedgerError(f"this key of {peer.config.name!r} is not among the fixed contributors of {subject}: {names}")
+    if statistic.definition.selection if member_names is None else member_names != set(statistic.member_names):
+        raise LedgerError(f"the first submission fixed the contributors of {subject}, so members must be: {names}")
+    if len(statistic.keys) < peer.config.require_min_updates:
+        raise RequestError(
+            "requirement_unmet",
+            f"peer.toml has require_min_updates = {peer.config.require_min_updates}, but {subject} has "
+            f"{len(statistic.keys)} contributors",
+        )
+
+
+def _check_same_layout(statistic: Statistic, layout: Layout) -> None:
+    expected, actual = ({spec.name: spec.describe() for spec in item} for item in (statistic.definition.layout, layout))
+    for name in sorted(expected.keys() | actual.keys()):
+        if expected.get(name) != actual.get(name):
+            raise LedgerError(
+                f"the array {name!r} is {actual.get(name, 'missing')} here, but {expected.get(name, 'missing')} in "
+                f"the first submission to the statistic {statistic.name!r}"
+            )
