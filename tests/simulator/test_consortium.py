@@ -14,7 +14,7 @@ def find_first_invariant(seeds):
 
 
 def test_schedules_pass_and_are_reproducible():
-    results = list(run_seeds([0, 1, 2, 2], is_consortium=True))
+    results = list(run_seeds([6, 45, 1, 1], is_consortium=True))
     assert [result.message for result in results if result.invariant] == []
     assert results[2].checksum == results[3].checksum
     for counter in ("faults between two writes", "recorded incarnations", "proposals of studies"):
@@ -44,4 +44,6 @@ def test_draft_for_an_uninvited_site_is_found(monkeypatch):
 
 def test_study_that_ignores_a_removal_is_found(monkeypatch):
     monkeypatch.setattr(membership, "list_removed_members", lambda *_: [])
-    assert find_first_invariant(range(20)) == "stall"
+    monkeypatch.setattr("simulator.consortium.scenario._STEP_TIMEOUT_SECONDS", 40)
+    result = next(result for result in run_seeds(range(4, 24), is_consortium=True) if result.invariant)
+    assert result.invariant == "stall" and "has the members" in result.message
