@@ -62,7 +62,7 @@ A sweep's initial model crossed the proposer's link once per study and site. A f
 
 ### Workload L on real peers
 
-`benchmarks.many_studies`, with 16 sites at 100 Mbit/s and `int8` on one machine with 32 cores. One run of each.
+The first measurement of `benchmarks.many_studies`, with 16 sites at 100 Mbit/s and `int8` on one machine with 32 cores. One run of each.
 
 | Scenario | Result | Target |
 |---|---|---|
@@ -70,25 +70,75 @@ A sweep's initial model crossed the proposer's link once per study and site. A f
 | Its inclusion | 511 of 512 updates | All, missed |
 | 5 MB beside 400 MB | 0.93 s against 0.67 s alone, which is 1.40 times. The worst of 15 rounds took 1.86 s, or 2.8 times. All updates were merged. | 2.5, met in the median |
 
-The simulator's 1.08 did not carry over. Two causes are likely, and neither is confirmed:
+The simulator's 1.08 did not carry over, so the next step was a timeline of the link's use on real peers.
 
-- Each site's process used 9 to 11 s of CPU in a round of 11 s. Its studies share one event loop, which may be the limit.
-- The busiest site sent 1.07 times the expected bytes in the first round, and 1.24 to 1.36 times afterwards. A study measures only its share of the upload, so the owner weights may have become uneven on equal links.
+### The roofline
 
-The cause of the lost update is unknown, because the run kept no logs.
+| Part | Factor on the link's time |
+|---|---|
+| The bytes that a site sends: the input backups of 16 owners, heartbeats and frames | 1.06, measured |
+| TCP, IP and Ethernet headers, and acknowledgments | About 1.06, computed |
+| The first encoded block, and the hash, vote and commit after the last chunk: about 0.4 s for one study alone | 0.07 more |
+
+That is 1.19, so the target needs eight studies to start and end as quickly as one. They share one GIL, and a site spends 5 to 6 s of CPU on the round.
+
+### Each change
+
+These runs had 4 sites and 0.35 of the sizes and the rate, on three cores of a busy machine, where the link needs 4.9 s. Each shows three rounds of one run, and differences below 0.4 s are noise.
+
+| Change | Its own effect | Last commit |
+|---|---|---|
+| A study's upload rate includes the other studies' bytes. | With 6 sites, the reported link rates were 0.13 to 1.2 of the true one, with a median of 0.39. Now none is below 1. | |
+| Requests grow with the number of downloading studies, and the bucket stays ahead of the event loop's lag. Measured with the first. | With 6 sites, 2.7 to 3.9 s of CPU per site instead of 3.8 to 4.6. The link is 95% busy between the first second and the last. | 7.0, 6.9, 6.5 |
+| A request counts as late only after a time that allows for the other studies. | A site sends 1.03 to 1.06 times the expected bytes instead of 1.05 to 1.08. | 6.6, 6.6, 8.5 |
+| Three large compute jobs at a time for all studies. Not kept. | None. With 16 sites on 32 idle cores: 8.98 and 8.44 s, beside 9.71 on a contended host and 8.47 without it. | 6.6, 6.6, 6.5 |
+| A fixed order among the studies, by up to 1.4 MB of credit. Not kept. | The first commit is 0.8 s earlier, and the last one about the same. | 6.6, 6.5, 6.3 |
+| The lag counts up to 30 ms instead of 60, the median capacity replaces the highest, and the first requests stay small. | No seal was late any more, where one per round had been 2 to 3 s late. The uplinks still drop 600 packets per round. The machine's load had doubled. | 7.4, 7.1, 7.1 |
+
+I expected the 24 compute threads of eight studies to starve the event loop, but limiting them to three changed nothing.
+
+All kept changes together, with 16 sites on 32 idle cores and the old and new code alternating. The benchmark now starts its clock when all submitting threads are ready.
+
+| | Last commit of the second round, in link times | CPU of all peers | The busiest site's bytes |
+|---|---|---|---|
+| Before | 2.05, 1.59, 1.60 | 150, 130, 126 s | 1.34, 1.10, 1.13 |
+| After | 1.47, 1.59 (contended host), 1.38 | 103, 114, 88 s | 1.06, 1.07, 1.07 |
+
+The target of 1.2 is still missed. The link idles during the first second, in which a site receives and encodes 160 MB, and during the last one. Most of the CPU time does not depend on the size: at a fifth of the sizes, a site of 12 still took 5 s. It goes to chunks, requests and steps in Python, and no part has more than a sixth.
+
+A study of 5 MB beside one of 400 MB took 1.20 times its time alone, and 1.74 times in the worst of 20 rounds.
+
+The lost update has not recurred: these runs merged all of their 2,048 updates, as did 12 sites on three cores, which took 3.5 link times. Its cause remains unknown, and the benchmark now prints the reason of each exclusion.
 
 ## Idle and finished studies
 
-`benchmarks.many_studies idle --sites 3` with 100 studies, on a machine whose load was about five times its cores: an idle study took 0.8 MB and 3.8 ms of CPU per second. That misses the target of 1 ms. In a profile of 30 studies, 60% of the samples were the peers' own ticks, largely their heartbeats. A finished study kept 1.0 MB, and took 0.17 ms per second while the directories were still scanned every 2 s, which is now 30 s. The memory was a leak: aiohttp's cache of middlewares held each stopped peer, with four descriptors.
+`idle-studies.md` has the cost of an idle study. A finished one first kept 1.0 MB, which was a leak: aiohttp's cache of middlewares held each stopped peer, with four descriptors.
 
-A repetition with 4 sites after these changes did not end within its 170 s, so their gain is unmeasured.
+## Faults during a creation or a change of the members
+
+`python -m simulator --consortium` runs the product's supervisor on the virtual clock. Its study directories are real files, and each `data/` is a simulated disk, so a crash can hit between any two writes. Simulating the other files too would have needed an interface for all of `site/`. `python -m checker run --studies N` does the same steps on real peers, and gives each study the standalone checks.
+
+The first 300 schedules passed. They never removed a site during a creation, finished no study, and switched a leaver off only after all had recovered. With those added, the simulator found four faults. None lost data or forked a ledger.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A site that left during a creation showed the study as `proposed` forever, and a founder among them never started it. | Its consent had ended with its membership. | A founder still starts its study, and the others show `removed`. |
+| The same after a restart of that site | The supervisor waited for a majority, which a former member never gets. | An ended ledger is final. |
+| A joiner showed `learner` forever, and its trainer waited, if the study finished first. | The members serve nothing to a key that the last entry has not admitted. | The consortium's record of the finish decides. |
+| A kill and another site's wipe left a new study of three waiting for `confirm-disk`. | The kill fell between the database and its marker, and the repeated consent used that directory. | An incomplete directory is created again. |
+
+The checker found that a fold of a secure sweep can never merge if a founder leaves between the first sums. That is the rule of `first_sums.py`, but the warning advised lowering `min_updates`, which has no effect.
+
+Following the manual by hand found three more. A restore or a new disk ended every running trainer with status 401, because its study's token was new. Deriving the tokens from the site's would bring back one that the operator had replaced, so the client reads the file again. `verify` passed a backup that had no study. The example trained every fold on the same scans.
+
+## Extending a study
+
+`study invite` records approvals in the root, and a majority of the proposal's participants adds the key to the invited. The study's own `member add` was the alternative, but a sweep of five would need five approvals per site, and the root would not know who may read the draft. The root does not know whom a study has removed either, so such a site refuses to approve, and still counts toward the required majority.
 
 ## What remains
 
-- Workload L's eight concurrent studies, starting with the two causes above.
-- An idle study should send fewer heartbeats, or take its members' liveness from the root's link.
-- The simulator runs several studies only on shared links. The supervisor uses real files, so creation and member changes under faults are tested on real peers (`tests/consortium/test_faults.py`), and not by `checker/`.
+- Workload L's eight concurrent studies need less CPU time per chunk and request.
+- Without secure aggregation, `update_hash` is the file's plain SHA-256, as in a standalone study, so equal files are recognizable across studies.
 - Traffic is counted per site, so a study's token sees the site's total.
 - Until a second site holds an initial model, only the proposer serves it.
-- A study's invited sites cannot be extended, and `study upgrade` on a site upgrades only the root.
-- `study list` needs a running peer. A new disk does not recover a deleted study's ledger.
+- `study upgrade` on a site upgrades only the root. A new disk does not recover a deleted study's ledger.

@@ -74,7 +74,8 @@ class ConsortiumAgent:
                 await self._resume_finished_studies()
             except TimeoutError as error:
                 machine.record("error", site=None, message=str(error))
-            machine.record("finish")
+            for recorder in (machine, *self.studies):
+                recorder.record("finish")
             for task in self.tasks:
                 task.cancel()
         await self._stop_and_inspect()
@@ -131,6 +132,9 @@ class ConsortiumAgent:
 
     async def _create_studies(self, kind: str, fault: str) -> None:
         machine, name = self.machine, f"study{len(self.studies)}"
+        if kind == "create_sweep" and self.settings.parse_study().get("secure_aggregation"):
+            # Its first merge needs every founder's update, and some of these trainers are idle or diverge.
+            kind = "create"
         invited = machine.get_members()
         invited = self.random.sample(invited, len(invited) - 1) if kind == "create_subset" else invited
         proposer = self.random.choice([site for site in invited if site.index < self.settings.peer_count] or invited)
@@ -281,8 +285,6 @@ class ConsortiumAgent:
 
         await self._wait_until(lambda: not list_unsettled(), "the finished studies", list_unsettled)
         await asyncio.gather(*(study.wait_for_rounds(3) for study in self._list_running_studies()))
-        for study in self.studies:
-            study.record("finish")
 
     async def _wait_until(
         self, condition: Callable[[], bool], subject: str, describe: Callable[[], object] = list

@@ -14,7 +14,7 @@ def find_first_invariant(seeds):
 
 
 def test_schedules_pass_and_are_reproducible():
-    results = list(run_seeds([6, 45, 1, 1], is_consortium=True))
+    results = list(run_seeds([421, 45, 1, 1], is_consortium=True))
     assert [result.message for result in results if result.invariant] == []
     assert results[2].checksum == results[3].checksum
     for counter in ("faults between two writes", "recorded incarnations", "proposals of studies"):

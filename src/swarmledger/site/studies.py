@@ -77,6 +77,9 @@ def prepare_consent(site: Site, name: str, draft_content: bytes) -> bytes:
             raise SwarmLedgerError(f"{path} holds another study; move it out of {site.studies_path}")
         # A returning site keeps its data directory, which the members record after the admission.
         return secrets.token_bytes(INCARNATION_SIZE)
+    if has_database(path) and not (path / directory.CONFIG_NAME).exists():
+        # No consent names an incomplete directory. A crash may have left its database without a marker.
+        remove_unfounded_study(path)
     _write_draft(site, path, draft_content)
     if not (has_database(path) and (path / directory.MEMBER_NAME).exists()):
         member = _write_member(site, path)

@@ -18,7 +18,14 @@ _WAITING_REASONS = ExclusionReason.NO_MERGE, ExclusionReason.TOO_FEW_UPDATES
 
 def check_merges(view: PeerView) -> Iterator[Alert]:
     state = view.state
-    if state.min_updates > len(state.members):
+    if state.needs_first_updates and (state.settings.min_first_updates or 0) > len(state.members):
+        yield Alert(
+            "min_updates",
+            f"min_first_updates is {state.settings.min_first_updates}, but the study has {len(state.members)} members, "
+            "so no round can merge; a first sum from fewer sites could reveal an update beside that of another study, "
+            "so finish this study, and propose it again with another initial model",
+        )
+    elif state.min_updates > len(state.members):
         yield Alert(
             "min_updates",
             f"min_updates is {state.min_updates}, but the study has {len(state.members)} members, so no round can "
