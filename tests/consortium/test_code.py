@@ -136,7 +136,8 @@ def test_replaced_code_trains_from_a_round_boundary_on(create_cluster, start_tra
     cluster.wait_for_more_rounds(1)
     wait_until(lambda: cluster[0].get_status()["last_merged_round"], "a merge with the first code")
     run_command("code", "approve", cluster[1].path)
-    run_command("code", "show", cluster[2].path)
+    for verb in ("approve", "show", "revoke"):
+        run_command("code", verb, cluster[2].path)
 
     write_code(source, sample_count=20)
     assert "train.py (modified)" in get_error("code", "hash", cluster[0].path, source)

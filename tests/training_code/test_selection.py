@@ -1,18 +1,23 @@
 """Which files of a directory leave the site."""
 
+import json
 import os
 import random
 import shutil
 import subprocess
 
 import pytest
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from harness.processes import run_command
+from swarmledger.code.ignore_rules import parse_rules
 from swarmledger.code.selection import select_files
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.site.directory import Site
 from swarmledger.site.study_file import read_study_settings
+from tests.support.certificates import Authority
 
 
 def write_tree(directory, texts):
@@ -42,6 +47,55 @@ def test_generated_files_and_the_secrets_of_the_site_are_left_out(tmp_path):
         select_files(tmp_path, site)
     with pytest.raises(SwarmLedgerError, match="is a site directory"):
         select_files(site.path, site)
+
+
+def test_private_keys_are_left_out_in_every_encoding(tmp_path):
+    key, key_format = ec.generate_private_key(ec.SECP256R1()), serialization.PrivateFormat.PKCS8
+    pem_text = key.private_bytes(serialization.Encoding.PEM, key_format, serialization.NoEncryption()).decode()
+    texts = {"api.txt": f"Bag Attributes\n{pem_text}", "account.json": json.dumps({"key": pem_text})}
+    write_tree(tmp_path, texts | dict.fromkeys([".env.local", ".envrc", "agent.toml", "api.pfx"], ""))
+    for index, encryption in enumerate([serialization.NoEncryption(), serialization.BestAvailableEncryption(b"x")]):
+        (tmp_path / f"{index}.bin").write_bytes(key.private_bytes(serialization.Encoding.DER, key_format, encryption))
+    write_tree(tmp_path, {"parser.py": f"LABEL = {pem_text.splitlines()[0]!r}"})
+    selection = select_files(tmp_path, None)
+    assert (list(selection.files), len(selection.secret_paths)) == (["parser.py"], 8)
+
+
+def test_body_of_the_api_key_is_refused_and_its_certificate_is_not(tmp_path):
+    run_command("init", tmp_path / "site", "--name", "a", "--outbound-only")
+    Authority(tmp_path / "ca.pem").enable_https(tmp_path / "site", "localhost")
+    certificate_path, key_path = (site := Site(tmp_path / "site")).resolve_tls_paths()
+    write_tree(tmp_path, {"code/api.pem": certificate_path.read_text()})
+    assert list(select_files(tmp_path / "code", site).files) == ["api.pem"]
+    write_tree(tmp_path, {"code/train.py": f"KEY = {key_path.read_text().splitlines()[1:-1]}"})
+    with pytest.raises(SwarmLedgerError, match=f"contains the secret in {key_path}"):
+        select_files(tmp_path / "code", site)
+
+
+@pytest.mark.parametrize("pattern", ["[0-9.csv", "[[:number:]].csv", "data\\", "a**/b", "\0d\0a"])
+def test_pattern_that_cannot_be_evaluated_is_an_error(tmp_path, pattern):
+    (tmp_path / ".gitignore").write_text(f"*.npy\n{pattern}\n")
+    with pytest.raises(SwarmLedgerError, match=r"\.gitignore: line 2"):
+        select_files(tmp_path, None)
+
+
+@pytest.mark.skipif(not shutil.which("git"), reason="needs git")
+@pytest.mark.parametrize("seed", range(3))
+def test_random_pattern_matches_as_in_git(tmp_path, seed):
+    generator, names = random.Random(seed), ["a", "7", "B", "-", "]", "[", "é", " ", "!", "a7", "7/b", "a/7/B"]
+    tokens = [*"a7B-]/*?![^ \\é", "**", "[[:digit:]]", "[![:lower:]]", "[:upper:]", "[]a]", "[a-]", "[7-B]", "[a-7]"]
+    environment = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "GIT_CONFIG_NOSYSTEM": "1"}
+    subprocess.run(["git", "init", "-q", tmp_path], env=environment, check=True)
+    for index in range(100):
+        text = "".join(generator.choices(tokens, k=generator.randint(1, 4))) + generator.choice(["\n", "\r\n", ""])
+        try:
+            parse_rules(text.encode())
+        except ValueError:
+            continue
+        write_tree(tmp_path / str(index), {".gitignore": text} | {f"{name}/{name}": "" for name in names})
+    arguments = ["git", "ls-files", "-z", "--others", "--exclude-standard"]
+    listing = subprocess.check_output(arguments, cwd=tmp_path, env=environment, text=True)
+    assert set(select_files(tmp_path, None).files) == set(listing.split("\0")[:-1])
 
 
 @pytest.mark.parametrize(

@@ -104,8 +104,7 @@ def show_code(study_directory: Path, hash_prefix: str | None, output_directory: 
         "proposals": study.fetch_versions()[1],
         "output_directory": output_directory and str(output_directory),
     }
-    if not version["is_approved"]:
-        study.approvals.record_review(code, study.name)
+    study.approvals.record_review(code, study.name)
     if as_json:
         print_json(document)
     else:
@@ -222,8 +221,8 @@ def _fetch_reviewed_code(study: _Study, hash_prefix: str | None) -> tuple[StudyC
     reviewed_hash = study.approvals.read_reviewed_hash(study.name)
     if hash_prefix is None and reviewed_hash not in (None, version["hash"]) and not version["is_approved"]:
         raise SwarmLedgerError(
-            f"the code has been replaced by {version['hash'][:_PREFIX_LENGTH]} since `swarmledger code show` showed "
-            f"{str(reviewed_hash)[:_PREFIX_LENGTH]}; review it again"
+            f"the study's code is {version['hash'][:_PREFIX_LENGTH]}, but this site has last shown or approved "
+            f"{str(reviewed_hash)[:_PREFIX_LENGTH]}; review it again with `swarmledger code show`"
         )
     code = parse_description(version)
     parse_archive(archive := download_archive(study.connection, code))

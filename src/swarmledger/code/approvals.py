@@ -26,6 +26,8 @@ class CodeDecision(msgspec.Struct, frozen=True):
     is_approved: bool
     study_name: str
     decided_at: datetime.datetime
+    revoked_at: datetime.datetime | None = None
+    """The last revocation, which a later approval keeps."""
 
 
 class ApprovalStore:
@@ -46,9 +48,14 @@ class ApprovalStore:
         if archive is not None:
             self._write_file(self._get_archive_path(code), archive)
         self._write_decision(code, study_name, is_approved=True)
+        self.record_review(code, study_name)
 
     def revoke_code(self, code: StudyCode, study_name: str) -> None:
         self._write_decision(code, study_name, is_approved=False)
+
+    def read_revocation_time(self, code: StudyCode) -> datetime.datetime | None:
+        decision = self._read_decision(self._get_decision_path(code))
+        return decision.revoked_at if decision else None
 
     def list_decisions(self) -> list[CodeDecision]:
         """The oldest is first."""
@@ -64,7 +71,7 @@ class ApprovalStore:
         return content if hash_archive(content) == code.archive_hash else None
 
     def read_reviewed_hash(self, study_name: str) -> str | None:
-        """Return the code hash that the study's last review has shown, unless a decision has followed it."""
+        """Return the code hash that this site has last shown or approved in the study."""
         try:
             return self._get_review_path(study_name).read_text(errors="replace")
         except FileNotFoundError:
@@ -96,9 +103,10 @@ class ApprovalStore:
         return decision
 
     def _write_decision(self, code: StudyCode, study_name: str, *, is_approved: bool) -> None:
-        decision = CodeDecision(code, is_approved, study_name, datetime.datetime.now(datetime.UTC))
+        now = datetime.datetime.now(datetime.UTC)
+        revoked_at = self.read_revocation_time(code) if is_approved else now
+        decision = CodeDecision(code, is_approved, study_name, now, revoked_at)
         self._write_file(self._get_decision_path(code), msgspec.json.format(msgspec.json.encode(decision)) + b"\n")
-        self._get_review_path(study_name).unlink(missing_ok=True)
 
     def _write_file(self, path: Path, content: bytes) -> None:
         self._directory.mkdir(exist_ok=True)

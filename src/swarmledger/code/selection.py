@@ -1,6 +1,7 @@
 """Which files of a directory are its code. The result leaves the site, so it must have no data and no secrets."""
 
 import contextlib
+import fnmatch
 import os
 import re
 import stat
@@ -8,31 +9,25 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from pathspec import GitIgnoreSpec
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.serialization import load_der_private_key
 
 from swarmledger.code.archive import MAX_FILE_COUNT, RESERVED_NAMES, CodeFile, check_sizes
+from swarmledger.code.ignore_rules import IgnoreRule, parse_rules
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.files import read_text
 from swarmledger.site import directory
 from swarmledger.site.directory import Site
 
-_GENERATED_FILES = GitIgnoreSpec.from_lines([*RESERVED_NAMES, "*.pyc", ".DS_Store"])
-_SECRET_FILES = GitIgnoreSpec.from_lines(
-    [
-        directory.IDENTITY_KEY_NAME,
-        directory.CONFIG_NAME,
-        "*.token",
-        "local-tensors-*",
-        "local-tensor-history",
-        ".env",
-        ".netrc",
-        ".ssh",
-    ]
+_GENERATED_NAMES = *RESERVED_NAMES, "*.pyc", ".DS_Store"
+_SECRET_NAMES = (
+    *(directory.IDENTITY_KEY_NAME, directory.CONFIG_NAME, directory.AGENT_CONFIG_NAME),
+    *("*.token", "local-tensors-*", "local-tensor-history"),
+    *("*.env", ".env.*", ".envrc", ".netrc", ".ssh", "*.p12", "*.pfx", "*.jks"),
 )
-_PRIVATE_KEY_PATTERN = re.compile(rb"^-----BEGIN [A-Z ]*PRIVATE KEY-----\r?$", re.MULTILINE)
+# Wherever it is in a file, also in a string literal or in JSON. The label without a Base64 body is no key.
+_PEM_KEY_PATTERN = re.compile(rb"-----BEGIN [A-Z0-9 ]*PRIVATE KEY[A-Z ]*-----((?:(?!-----).){,65536})", re.DOTALL)
+_BASE64_LINE_PATTERN = re.compile(rb"[A-Za-z0-9+/]{40,}")
 _TRAINER_TOKEN_PATTERN = re.compile(rb"trainer-[0-9a-f]{64}")
-# No file name has this character.
-_END_MARKER = "\0"
 # A shorter token, which an operator may have chosen, could occur in any file.
 _MIN_SECRET_BYTES = 16
 
@@ -45,7 +40,7 @@ class Selection(NamedTuple):
 
 class _IgnoreFile(NamedTuple):
     base_directory: Path
-    spec: GitIgnoreSpec
+    rules: list[IgnoreRule]
 
 
 def select_files(code_directory: Path, site: Site | None) -> Selection:
@@ -64,8 +59,7 @@ def select_files(code_directory: Path, site: Site | None) -> Selection:
     secrets, files = _read_secrets(site) if site else {}, dict[str, CodeFile]()
     for path, status in statuses.items():
         content = (root / path).read_bytes()
-        is_key_file = content.lstrip().startswith(b"-----BEGIN") and _PRIVATE_KEY_PATTERN.search(content)
-        if is_key_file or content.strip() in secrets or _TRAINER_TOKEN_PATTERN.fullmatch(content.strip()):
+        if _has_private_key(content) or content.strip() in secrets or _TRAINER_TOKEN_PATTERN.fullmatch(content.strip()):
             secret_paths.append(path)
         elif source := next((source for secret, source in secrets.items() if secret in content), None):
             raise SwarmLedgerError(f"{code_directory / path} contains the secret in {source}; remove it from the code")
@@ -82,11 +76,11 @@ def _iterate_files(
     for path in sorted(parent.iterdir()):
         status, relative_path = path.lstat(), path.relative_to(root).as_posix()
         is_directory = stat.S_ISDIR(status.st_mode)
-        if _GENERATED_FILES.match_file(path.name) or _is_ignored(path, is_directory, ignore_files):
+        if _match_name(path, _GENERATED_NAMES) or _is_ignored(path, is_directory, ignore_files):
             continue
         if is_directory and (path / "pyvenv.cfg").exists():
             continue
-        if _SECRET_FILES.match_file(path.name) or (is_directory and _is_site_directory(path)):
+        if _match_name(path, _SECRET_NAMES) or (is_directory and _is_site_directory(path)):
             secret_paths.append(relative_path)
         elif is_directory:
             yield from _iterate_files(root, path, ignore_files, secret_paths)
@@ -102,12 +96,17 @@ def _is_site_directory(path: Path) -> bool:
     return (path / directory.CONFIG_NAME).exists() and any((path / name).exists() for name in names)
 
 
+def _match_name(path: Path, patterns: Sequence[str]) -> bool:
+    return any(fnmatch.fnmatchcase(path.name, pattern) for pattern in patterns)
+
+
 def _is_ignored(path: Path, is_directory: bool, ignore_files: Sequence[_IgnoreFile]) -> bool:
-    """As in Git, the innermost file with a matching pattern decides."""
-    for base_directory, spec in reversed(ignore_files):
-        relative_path = f"{path.relative_to(base_directory).as_posix()}/{_END_MARKER}{'d' if is_directory else 'f'}"
-        if (is_ignored := spec.check_file(relative_path).include) is not None:
-            return is_ignored
+    """As in Git, the last matching pattern of the innermost file decides."""
+    for base_directory, rules in reversed(ignore_files):
+        relative_path = os.fsencode(path.relative_to(base_directory))
+        for rule in reversed(rules):
+            if rule.match_path(relative_path, is_directory):
+                return not rule.is_negated
     return False
 
 
@@ -115,24 +114,9 @@ def _read_ignore_files(base_directory: Path) -> Iterator[_IgnoreFile]:
     for path in (base_directory / ".git/info/exclude", base_directory / ".gitignore"):
         if path.is_file():
             try:
-                yield _IgnoreFile(
-                    base_directory, GitIgnoreSpec.from_lines(map(_terminate_pattern, read_text(path).split("\n")))
-                )
-            except (ValueError, re.error) as error:
+                yield _IgnoreFile(base_directory, parse_rules(path.read_bytes()))
+            except ValueError as error:
                 raise SwarmLedgerError(f"{path}: {error}") from error
-
-
-def _terminate_pattern(line: str) -> str:
-    """Return a pattern that matches only a whole path, followed by `_END_MARKER` and its type.
-
-    pathspec also applies a directory's pattern to everything below it, so that `!*/` would include every data file.
-    """
-    negation, pattern = re.findall(r"\A(!?)((?:\\.|[^\\]|\\\Z)*?) *\Z", line)[0]
-    if line.startswith("#") or not pattern.strip("/"):
-        return ""
-    type_pattern, pattern = "d" if pattern.endswith("/") else "?", pattern.removesuffix("/")
-    pattern = pattern if "/" in pattern else f"**/{pattern}"
-    return f"{negation}{pattern}{'/*' * pattern.endswith('/**')}/{_END_MARKER}{type_pattern}"
 
 
 def _read_outer_ignore_files(root: Path) -> list[_IgnoreFile]:
@@ -146,13 +130,28 @@ def _read_outer_ignore_files(root: Path) -> list[_IgnoreFile]:
     return ignore_files
 
 
+def _list_pem_key_lines(content: bytes) -> list[bytes]:
+    return [line for body in _PEM_KEY_PATTERN.findall(content) for line in _BASE64_LINE_PATTERN.findall(body)]
+
+
+def _has_private_key(content: bytes) -> bool:
+    try:
+        load_der_private_key(content, password=None, unsafe_skip_rsa_key_validation=True)
+    except ValueError:
+        return bool(_list_pem_key_lines(content))
+    except (TypeError, UnsupportedAlgorithm):
+        # TypeError means an encrypted key.
+        return True
+    return True
+
+
 def _read_secrets(site: Site) -> dict[bytes, Path]:
-    """Return the file of each line of the site's key and tokens. A study's user may lack access to some."""
-    paths = [site.identity_key_path, *site.root_path.glob("*.token")]
-    paths += site.root_path.glob(f"{directory.STUDIES_NAME}/*/*.token")
-    secrets = dict[bytes, Path]()
-    for path in paths:
+    """Return the file of each token and of each line of the site's keys. A study's user may lack access to some."""
+    secrets, root_path = dict[bytes, Path](), site.root_path
+    for path in (site.identity_key_path, *(Site(root_path).resolve_tls_paths() or ())):
         with contextlib.suppress(OSError):
-            lines = (line.strip() for line in path.read_bytes().splitlines() if not line.startswith(b"-----"))
-            secrets |= {line: path for line in lines if len(line) >= _MIN_SECRET_BYTES}
-    return secrets
+            secrets |= dict.fromkeys(_list_pem_key_lines(path.read_bytes()), path)
+    for path in (*root_path.glob("*.token"), *root_path.glob(f"{directory.STUDIES_NAME}/*/*.token")):
+        with contextlib.suppress(OSError):
+            secrets[path.read_bytes().strip()] = path
+    return {secret: path for secret, path in secrets.items() if len(secret) >= _MIN_SECRET_BYTES}
