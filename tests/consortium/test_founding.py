@@ -6,11 +6,15 @@ import threading
 import numpy as np
 import pytest
 import safetensors.numpy
+from msgspec.structs import replace
 
 import swarmledger
 from harness.polling import wait_until
 from harness.processes import run_command, run_json_command
 from swarmledger.client.http import ApiConnection, HttpStatusError
+from swarmledger.consortium.founding import Draft, is_same_request
+from swarmledger.ledger.genesis import Genesis
+from swarmledger.ledger.settings import parse_settings
 from tests.support.cluster import Cluster, PeerProcess, create_weights
 
 pytestmark = pytest.mark.slow
@@ -204,6 +208,12 @@ def test_proposer_that_lost_the_only_draft_repeats_its_command(create_consortium
     wait_until(lambda: any("has lost its proposal" in item for item in consortium[0].get_status()["warnings"]))
     assert "site-0000 must repeat" in get_error("proposal", "approve", consortium[1].path, lost_id)
     consortium.create_study("study").wait_for_round(0)
+
+
+def test_repetition_after_an_upgrade_is_the_same_request():
+    genesis = Genesis(5, 0, parse_settings({"name": "a"}), (), (("weight", "F32", (1,)),), bytes(32), bytes(32))
+    assert is_same_request(Draft(b"", genesis), Draft(b"", replace(genesis, format_version=6)))
+    assert not is_same_request(Draft(b"", genesis), Draft(b"", replace(genesis, model_hash=b"\1" * 32)))
 
 
 def test_repeated_approval_needs_a_majority_because_a_withdrawal_may_be_in_flight(create_consortium):

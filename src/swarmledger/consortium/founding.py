@@ -40,10 +40,17 @@ def parse_draft(content: bytes, consortium_id: bytes) -> Draft:
 
 
 def is_same_request(first: Draft, second: Draft) -> bool:
-    """Return whether two drafts differ only in what a repetition of `study create` changes."""
+    """Return whether two drafts differ only in what a repetition of `study create` changes, also after an upgrade."""
     first_value, second_value = (
         encode_value(
-            replace(item, created_at_milliseconds=0, settings=remove_signature(item.settings), founders=(), origin=None)
+            replace(
+                item,
+                format_version=0,
+                created_at_milliseconds=0,
+                settings=remove_signature(item.settings),
+                founders=(),
+                origin=None,
+            )
         )
         for item in (first.template, second.template)
     )
