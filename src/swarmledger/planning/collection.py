@@ -48,6 +48,8 @@ class UpdateCollector:
         self._is_first_merge = not last_merge_round
         self._last_stalled_at = -math.inf
         """When the round last lacked `min_updates` after its deadline."""
+        self._refused_at = -math.inf
+        """When the narrow updates were refused. Their replacements get a failure timeout, even after the deadline."""
         self._extended_until: float | None = None
         self._awaited_keys: set[Key] = set()
         """The recovering peers for which the deadline was extended."""
@@ -116,7 +118,8 @@ class UpdateCollector:
         table = self._table
         grace_seconds = get_grace_seconds(self._state.settings)
         is_past_deadline = draft.now >= draft.deadline
-        is_submitting = bool(table.submitting) and draft.now < draft.deadline + grace_seconds
+        grace_end = max(draft.deadline + grace_seconds, self._refused_at + self._detector.timeout_seconds)
+        is_submitting = bool(table.submitting) and draft.now < grace_end
         is_complete = self._state.settings.close_early and not table.training
         if not self._can_merge(len(self.selection.updates)):
             self._offer_base_model(is_closed=is_past_deadline and not is_submitting, is_complete=is_complete)
@@ -172,6 +175,7 @@ class UpdateCollector:
 
     def refuse_narrow_updates(self) -> None:
         """Collect again, and wait for the 8-bit encodings as for any submission."""
+        self._refused_at = self._draft.now
         self._draft.refuse_narrow_updates()
         self._table.refuse_narrow_updates(self._draft.now)
         self.select_mergeable_updates()
