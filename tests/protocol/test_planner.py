@@ -243,7 +243,7 @@ def test_predicted_update_of_a_failed_site_is_sealed_unless_a_part_is_lost(is_lo
 def test_narrow_update_that_is_refused_after_the_grace_period_gets_a_failure_timeout(is_replaced):
     leader = Leader(compression="int8", close_early=True)
     for index, fields in enumerate([{}] * 8 + [{"code_bits": 4}, {"sample_count": 100_000}]):
-        leader.set_fields([index], update=leader.study.create_update(index, distance=1.0, **fields))
+        leader.set_fields([index], update=leader.study.create_update(index, matrix_distance=1.0, **fields))
     leader.run_until(60)
     assert leader.listed_indices == ALL
     leader.stopped_indices.add(9)
@@ -252,7 +252,7 @@ def test_narrow_update_that_is_refused_after_the_grace_period_gets_a_failure_tim
         leader.run_until(leader.now + 0.25)
     assert not leader.run_until(leader.now + 1).updates
     if is_replaced:
-        leader.set_fields([8], update=leader.study.create_update(8, distance=1.0))
+        leader.set_fields([8], update=leader.study.create_update(8, matrix_distance=1.0))
     leader.run_until(leader.now + 5)
     assert leader.listed_indices == ALL[: 8 + is_replaced]
 
