@@ -78,7 +78,7 @@ def test_cluster_init_keeps_the_marker_of_an_unmounted_site(cli):
 def test_refused_cluster_leaves_no_directory(cli):
     assert "need the ports" in cli.get_error("cluster", "init", "trial", "--peers", 5, *INPUTS, "--base-port", 65530)
     Path("study.toml").write_text('name = "trial"\nmerge = "median"')
-    assert "at most 64 members" in cli.get_error("cluster", "init", "trial", "--peers", 65, *INPUTS)
+    assert "at most 96 members" in cli.get_error("cluster", "init", "trial", "--peers", 97, *INPUTS)
     assert not Path("trial").exists()
 
 

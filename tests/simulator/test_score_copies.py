@@ -52,7 +52,7 @@ def test_majority_of_a_group_does_not_acknowledge_a_score():
             item.stop_process(loses_power=False)
         assert await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9}) == {"state": "no_quorum"}
 
-    assert_scenario_passes(run_scenario, 66, parameter_count=100, round_interval_seconds=10.0)
+    assert_scenario_passes(run_scenario, 66, parameter_count=100, round_interval_seconds=10.0, max_group_size=64)
 
 
 def test_rollback_that_loses_only_a_score_is_detected():
