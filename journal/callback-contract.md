@@ -64,7 +64,7 @@ The goal was 900 lines fewer than the 7,165 of 0.4.0. The three callbacks have 8
 
 The contract removed `weight_swaps.py` and `added_submodules.py` (496 lines) and the frameworks' inference. Its guard, tensor access and hooks take 700. Sharding and streaming added over 530, and local tensors at a revert, quantized bases and untrained tensors over 300.
 
-A second search found almost nothing to delete. Outside code for several ranks, `tests/client` executes all but about 70 lines, most of them refusals of bad arguments, and `vulture` found one unused attribute. Merging the duplicates saved about 50 lines: retry loops, searches of the heap, broadcasts, and the lookup of parameters and rates. Moving the session, the pacing and the hooks out of `callback.py` took it from 580 to 450 lines, and cost about as many in new headers.
+A second search found almost nothing to delete. Outside code for several ranks, `tests/client` executes all but about 70 lines, most of them refusals of bad arguments, and `vulture` found one unused attribute. Merging the duplicates saved about 50 lines: retry loops, searches of the heap, broadcasts, and the lookup of parameters and rates. Moving the session, the pacing and the hooks out of `callback.py` took it from 580 to 450 lines, and added about 35 in all.
 
 The rest implements documented behavior: 1,500 lines for local tensors, 900 for schedules, and 1,100 for the two frameworks. The first-step check stays, because the guard cannot see a restoration inside a step. Only ending some of that behavior would reach the goal.
 
