@@ -15,18 +15,23 @@ class _EvaluationQuery(msgspec.Struct):
     round: int
 
 
-class _EvaluationBody(msgspec.Struct, forbid_unknown_fields=True):
+class EvaluationBody(msgspec.Struct, forbid_unknown_fields=True):
     metrics: dict[str, float]
     sample_count: int | None = None
     preprocessing_fingerprint: str | None = None
 
 
-async def put_evaluation(request: web.Request) -> web.Response:
-    peer, round_number = request.app[PEER], parse_query(request, _EvaluationQuery).round
-    body = await read_json_body(request, _EvaluationBody, "invalid_evaluation")
+async def read_evaluation(request: web.Request) -> EvaluationBody:
+    peer, body = request.app[PEER], await read_json_body(request, EvaluationBody, "invalid_evaluation")
     if body.preprocessing_fingerprint != (study_fingerprint := peer.history.state.settings.preprocessing_fingerprint):
         require_known_end(peer)
         check_preprocessing_fingerprint(body.preprocessing_fingerprint, study_fingerprint)
+    return body
+
+
+async def put_evaluation(request: web.Request) -> web.Response:
+    peer, round_number = request.app[PEER], parse_query(request, _EvaluationQuery).round
+    body = await read_evaluation(request)
     result = await submit_evaluation(peer, round_number, body.sample_count, body.metrics)
     await peer.trainer.record_evaluation()
     return create_json_response(result)

@@ -349,7 +349,7 @@ class StudyRunner:
             return True
         if peer.key not in peer.history.state.members:
             return peer.key in final_keys
-        if any(map(peer.data.files.list_holders, peer.data.files.list_missing_files())):
+        if peer.data.files.list_fetchable_files():
             return True
         if len(peer.history.state.decisions) < proposal.studies[index].decision_count:
             return True

@@ -3,10 +3,13 @@
 A status lists the required files that its sender holds. A peer that lacks one downloads it from those neighbors, at
 the backfill's priority unless it is in use or proposed. `protocol/changes.py` defers a change of the members, and a
 setting that names a new file, until a majority of the next members holds the files.
+
+Published models are downloaded one at a time, and only into disk space that the rounds do not need.
 """
 
 import asyncio
 import functools
+import logging
 from collections.abc import Callable, Mapping
 
 from swarmledger.archive.file_download import FileDownloader
@@ -19,11 +22,15 @@ from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import ChunkReply, FileChunkRequest
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Signal, run_until_first
+from swarmledger.storage.capacity import WORKING_MODEL_COUNT
 from swarmledger.transfer.chunks import pack_chunks
 from swarmledger.transfer.pacer import BACKFILL_RANK, Pacer
 from swarmledger.transfer.scheduler import Priority
 from swarmledger.transport.network import BufferList
 from swarmledger.transport.rpc import BulkReply, RpcError
+from swarmledger.tuning import FREE_SPACE_MARGIN_BYTES
+
+logger = logging.getLogger(__name__)
 
 PRUNING_INTERVAL_SECONDS = 600.0
 
@@ -41,6 +48,9 @@ class FileReplication:
     ) -> None:
         self.store = store
         self.index = FileIndex(history)
+        self.deferred_ids: set[FileId] = set()
+        """The published models for which the disk had no space at the last attempt."""
+        self._model_lock = asyncio.Lock()
         self._key = key
         self._history = history
         self._downloader = downloader
@@ -76,6 +86,9 @@ class FileReplication:
     def list_missing_files(self) -> list[FileId]:
         return [file_id for file_id in self.index.required_ids if file_id not in self.store.manifests]
 
+    def list_fetchable_files(self) -> list[FileId]:
+        return [item for item in self.list_missing_files() if item not in self.deferred_ids and self.list_holders(item)]
+
     def list_held_prefixes(self) -> tuple[bytes, ...]:
         return tuple(file_id.prefix for file_id in self.index.required_ids if file_id in self.store.manifests)
 
@@ -95,7 +108,13 @@ class FileReplication:
     def is_awaiting_copy(self) -> bool:
         """Return whether this peer can still fetch a file that fewer than a majority of the members hold."""
         majority = self._history.state.members.majority
-        return any(0 < self.count_copies(file_id) < majority for file_id in self.list_missing_files())
+        return any(0 < self.count_copies(file_id) < majority for file_id in self.list_fetchable_files())
+
+    async def count_missing_bytes(self, file_id: FileId) -> int:
+        """Return how much more free space a published model needs. It has the size of the rounds' models."""
+        model_count = 1 if self._history.state.is_finished else 2 + WORKING_MODEL_COUNT
+        free_bytes = await self._context.runtime.run_blocking(self.store.disk.get_free_bytes)
+        return max(0, model_count * file_id.byte_count + FREE_SPACE_MARGIN_BYTES - free_bytes)
 
     async def serve_chunks(self, request: FileChunkRequest) -> BulkReply:
         store, indices = self.store, request.indices
@@ -124,12 +143,23 @@ class FileReplication:
                 self._changed.wait_until(lambda: not list_holders() or get_priority() is not priority),
             )
 
+        async def download_model() -> None:
+            async with self._model_lock:
+                if not (missing_bytes := await self.count_missing_bytes(file_id)):
+                    self.deferred_ids.discard(file_id)
+                    return await download_file(get_priority())
+            if file_id not in self.deferred_ids:
+                self.deferred_ids.add(file_id)
+                model_hash = file_id.content_hash.hex()
+                logger.warning("the published model %s needs %d more bytes of disk space", model_hash, missing_bytes)
+            await asyncio.sleep(context.get_timeout_seconds())
+
         while file_id not in self.store.manifests:
             try:
                 await self.store.load_file(file_id)
                 if file_id not in self.store.manifests:
                     if await self._changed.wait_until(list_holders, context.get_timeout_seconds()):
-                        await download_file(get_priority())
+                        await (download_model() if file_id in self.index.model_ids else download_file(get_priority()))
             except TRANSIENT_ERRORS as error:
                 context.tasks.on_transient_error(error)
                 await asyncio.sleep(context.get_timeout_seconds())

@@ -33,6 +33,7 @@ _MODULE_BY_COMMAND = {
     "proposal": "governance",
     "code": "code",
     "statistics": "statistics",
+    "model": "published_models",
     "token": "tokens",
     "agent": "agent",
     "cluster": "cluster",

@@ -61,4 +61,4 @@ def _read_statistics(site: Site) -> Statistics:
             raise SwarmLedgerError(f"a consortium has no statistics; pass a study, {site.studies_path / 'NAME'}")
         reader.check_database()
         print_fork_notice(reader)
-        return reader.statistics
+        return reader.command_state.statistics

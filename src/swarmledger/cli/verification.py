@@ -198,13 +198,15 @@ def _print_summary(summary: dict[str, Any], as_json: bool, conclusion: str) -> N
         print_line(f"The updates of rounds {version['first_round']} to {version['last_round']} declared {code_text}.")
     for name, statistic in summary.get("statistics", {}).items():
         print_line(f"The statistic {name!r} has the totals of {len(statistic['members'])} sites.")
+    for model in summary.get("published_models", ()):
+        print_line(f"{model['publisher']} published {model['name']!r}, which {len(model['evaluations'])} sites scored.")
     if evaluations := summary.get("evaluations"):
-        rows = [row for evaluation in evaluations for row in _format_score_rows(evaluation)]
+        rows = [row for evaluation in evaluations for row in format_score_rows(evaluation)]
         print_table([["EVALUATED BY", "SAMPLE COUNT", "METRICS"], *rows])
     print_line(conclusion)
 
 
-def _format_score_rows(evaluation: dict[str, Any]) -> list[list[Any]]:
+def format_score_rows(evaluation: dict[str, Any]) -> list[list[Any]]:
     """Return one row for each sample count of a site's metrics."""
     texts_by_count: dict[int | None, list[str]] = {}
     for name, value in evaluation["metrics"].items():

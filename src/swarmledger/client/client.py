@@ -16,7 +16,16 @@ from numpy.typing import ArrayLike, NDArray
 
 from swarmledger.client.buffers import prepare_spare_buffer
 from swarmledger.client.http import DEFAULT_TIMEOUT_SECONDS, ApiConnection, HttpStatusError
-from swarmledger.client.model import Model, WeightReceiver, Weights, download_model, read_into_arrays, read_weights
+from swarmledger.client.model import (
+    Model,
+    WeightReceiver,
+    Weights,
+    download_model,
+    download_published_model,
+    format_model_path,
+    read_into_arrays,
+    read_weights,
+)
 from swarmledger.client.presence import TrainerLease, announce_training
 from swarmledger.client.retry import MIN_DELAY_SECONDS, Backoff, logger
 from swarmledger.client.statistics import create_submission, fetch_total, send_submission
@@ -143,20 +152,37 @@ class Client:
         `sample_count` is the number of samples behind `metrics`. Without it, the score has the weight of the site's
         last merged update, and no output states a count.
         """
-        evaluation, backoff = create_evaluation(metrics, sample_count), Backoff(timeout_seconds)
-        if self._preprocessing_fingerprint is not None:
-            evaluation["preprocessing_fingerprint"] = self._preprocessing_fingerprint
-        while not self.dry_run:
-            try:
-                connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
-                connection.request_json("PUT", f"/v1/rounds/{round_number}/evaluation", evaluation)
-                return
-            except SwarmLedgerError as error:
-                backoff.handle_error(error)
+        self._send_evaluation(f"/v1/rounds/{round_number}", create_evaluation(metrics, sample_count), timeout_seconds)
 
     def get_evaluations(self, round_number: int) -> list[dict[str, Any]]:
         """Return the `member`, `sample_count` and `metrics` of every score of the model of `round_number`."""
         return list(self._connection.request_json("GET", f"/v1/rounds/{round_number}/evaluations")["evaluations"])
+
+    def list_published_models(self) -> list[dict[str, Any]]:
+        """Return the `name`, `model_hash`, `publisher`, `is_retracted` and `evaluations` of each published model."""
+        return list(self._connection.request_json("GET", "/v1/models")["models"])
+
+    def get_published_weights(
+        self, name: str, timeout_seconds: float | None = 300, *, destination: Weights | None = None
+    ) -> Weights:
+        """Download a published model. The other parameters are those of `get_model`."""
+        backoff, receive_weights = Backoff(timeout_seconds), self._select_receiver(destination)
+        while True:
+            try:
+                connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
+                return download_published_model(connection, name, receive_weights)
+            except SwarmLedgerError as error:
+                backoff.handle_error(error)
+
+    def submit_published_evaluation(
+        self,
+        name: str,
+        metrics: Metrics,
+        sample_count: SupportsIndex | None = None,
+        timeout_seconds: float | None = 300,
+    ) -> None:
+        """Report this site's score of a published model. Retries outages for `timeout_seconds`."""
+        self._send_evaluation(format_model_path(name), create_evaluation(metrics, sample_count), timeout_seconds)
 
     def submit_statistics(
         self,
@@ -240,6 +266,18 @@ class Client:
             task.round,
             "has no max_rounds" if task.max_rounds is None else f"runs until round {task.max_rounds}",
         )
+
+    def _send_evaluation(self, model_path: str, evaluation: dict[str, Any], timeout_seconds: float | None) -> None:
+        backoff = Backoff(timeout_seconds)
+        if self._preprocessing_fingerprint is not None:
+            evaluation["preprocessing_fingerprint"] = self._preprocessing_fingerprint
+        while not self.dry_run:
+            try:
+                connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
+                connection.request_json("PUT", f"{model_path}/evaluation", evaluation)
+                return
+            except SwarmLedgerError as error:
+                backoff.handle_error(error)
 
     def _fetch_trainer_status(self) -> Status:
         """Refuse other preprocessing or code before any training. A peer that is behind may have outdated settings."""

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from http.client import HTTPResponse
 from typing import Any
+from urllib.parse import quote
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +17,7 @@ from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.client.readers import FileReader, ModelReader, StreamReader, UnusableFileError
 from swarmledger.client.retry import logger
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.statistics import check_name
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError, compute_tensor_size, describe_tensor
 
@@ -84,7 +86,9 @@ def download_model(
             if channel and (header_digest := response.getheader(HEADER_DIGEST_HEADER)):
                 weights, layout = _read_file(channel, header_digest, response.read(), receive_weights)
             else:
-                weights, layout = _read_stream(response, round_number, model_hash, receive_weights)
+                weights, layout = _read_stream(
+                    response, f"the model of round {round_number}", model_hash, receive_weights
+                )
         return Model(round_number, model_hash, weights, layout)
 
     try:
@@ -94,6 +98,17 @@ def download_model(
         # The peer verifies what it streams, so this request also makes it find any damage and repair the file.
         logger.warning("cannot copy the peer's file of round %d (%s); using HTTP", round_number, error)
     return request_model(None)
+
+
+def format_model_path(name: str) -> str:
+    check_name("a model's name", name)
+    return f"/v1/models/{quote(name, safe='')}"
+
+
+def download_published_model(connection: ApiConnection, name: str, receive_weights: WeightReceiver) -> Weights:
+    path = f"{format_model_path(name)}/file"
+    with connection.open_response("GET", path, timeout_seconds=TRANSFER_TIMEOUT_SECONDS) as response:
+        return _read_stream(response, f"the model {name!r}", response.getheader("X-Model-Hash", ""), receive_weights)[0]
 
 
 def _read_file(
@@ -108,13 +123,13 @@ def _read_file(
 
 
 def _read_stream(
-    response: HTTPResponse, round_number: int, model_hash: str, receive_weights: WeightReceiver
+    response: HTTPResponse, subject: str, model_hash: str, receive_weights: WeightReceiver
 ) -> tuple[Weights, ModelLayout]:
     reader = StreamReader(response, response.length or 0)
 
     def check_hash() -> None:
         if (actual_hash := reader.compute_hash()) != model_hash:
-            raise PeerUnreachableError(f"the model of round {round_number} has hash {actual_hash}, not {model_hash}")
+            raise PeerUnreachableError(f"{subject} has hash {actual_hash}, not {model_hash}")
 
     try:
         reader.read_layout()

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from swarmledger.ledger.code import find_proposed_code
+from swarmledger.ledger.commands.model_records import PublishedModel
 from swarmledger.ledger.governance import Proposal
 from swarmledger.ledger.history import History
 from swarmledger.ledger.settings import StudyCode, StudySettings
@@ -29,6 +30,10 @@ def get_archive_id(code: StudyCode) -> FileId:
     return FileId(bytes.fromhex(code.archive_hash), code.archive_bytes)
 
 
+def get_model_id(model: PublishedModel) -> FileId:
+    return FileId(model.model_hash, model.byte_count)
+
+
 def list_settings_files(settings: StudySettings) -> list[FileId]:
     return [] if settings.code is None else [get_archive_id(settings.code)]
 
@@ -40,7 +45,9 @@ class FileIndex:
         self.current_ids: dict[FileId, None] = {}
         """Those of the settings in effect and of the open proposals."""
         self.required_ids: dict[FileId, None] = {}
-        """Also those of earlier settings, so that every round can be reproduced."""
+        """Also `model_ids`, and those of earlier settings, so that every round can be reproduced."""
+        self.model_ids: dict[FileId, None] = {}
+        """Those of the published models."""
         self._history = history
         self._earlier_ids: dict[int, list[FileId]] = {}
 
@@ -52,4 +59,7 @@ class FileIndex:
                 self._earlier_ids[round_number] = list_settings_files(history.get_settings(round_number))
         proposed_codes = filter(None, (find_proposed_code(settings, proposal.change) for proposal in proposals))
         self.current_ids = dict.fromkeys([*list_settings_files(settings), *map(get_archive_id, proposed_codes)])
-        self.required_ids = self.current_ids | {item: None for items in self._earlier_ids.values() for item in items}
+        models = history.state.command_state.published_models
+        self.model_ids = {get_model_id(model): None for model in models if not model.is_retracted}
+        earlier_ids = {item: None for items in self._earlier_ids.values() for item in items}
+        self.required_ids = self.current_ids | earlier_ids | self.model_ids

@@ -231,7 +231,7 @@ def _check_files(
         prefixes = {item for key in online if key in configuration.members for item in online[key].file_prefixes}
     for prefix in prefixes:
         if sum(key in members and prefix in status.file_prefixes for key, status in online.items()) < members.majority:
-            raise LedgerError("a majority of the next members has not stored the code's archive yet")
+            raise LedgerError("a majority of the next members has not stored the code or a published model yet")
 
 
 def _check_support(

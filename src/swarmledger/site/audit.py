@@ -3,7 +3,7 @@
 A bundle holds the genesis, the entries and certificates up to the model's round, the sites' signed scores of the
 model, and a readable summary. It has later entries only up to the admission of a site that scored the model, the last
 change of the links between such keys, the last revert that decides whether the study continued from the model, or the
-last release of a statistic, which may be in a decision after the last entry.
+last change of a total or a published model, which may be in a decision after the last entry.
 Verification recomputes the summary from the entries, so no part of a bundle can be edited unnoticed, except for
 `unknown_after_round`, which is the statement of the site that wrote it.
 """
@@ -41,10 +41,10 @@ from swarmledger.site.bundle_file import Bundle, iterate_bundle_entries, parse_b
 from swarmledger.site.entry_verification import decode_entry, verify_entries
 from swarmledger.site.model_file import ProgressCallback, ignore_progress
 from swarmledger.site.reader import SiteReader
-from swarmledger.site.statistics import (
-    find_last_release,
-    list_statistic_decisions,
-    summarize_statistics,
+from swarmledger.site.results import (
+    find_last_result,
+    list_result_decisions,
+    summarize_results,
     verify_decisions,
 )
 
@@ -89,9 +89,9 @@ def create_bundle(reader: SiteReader, model_round: int, on_progress: ProgressCal
     last_round = max(find_last_admission(reader.history, model_round, scores), find_last_link_change(reader, scores))
     if any(target_round < model_round < round_number for round_number, target_round in reverts.items()):
         last_round = max(last_round, *reverts)
-    release_round = find_last_release(reader)
-    last_round = max(last_round, min(release_round, reader.committed_round))
-    decisions = list_statistic_decisions(reader) if release_round > reader.committed_round else []
+    result_round = find_last_result(reader)
+    last_round = max(last_round, min(result_round, reader.committed_round))
+    decisions = list_result_decisions(reader) if result_round > reader.committed_round else []
     outline = Outline(last_round, {number: target for number, target in reverts.items() if number <= last_round})
     contents = reader.iterate_encoded_entries(last_round)
     summary, model = _summarize_entries(
@@ -222,7 +222,7 @@ def _summarize_entries(
         on_progress(1)
     if (entry_count, reverts) != outline:
         raise SwarmLedgerError("the entries changed while they were read")
-    statistics = summarize_statistics(verify_decisions(apply_entry(state, entry) if entry else state, decisions))
+    results = summarize_results(verify_decisions(apply_entry(state, entry) if entry else state, decisions))
     names = {key: item.name for key, item in departures.items() if item.round > first_rounds[history.state.model_hash]}
     names |= later_names | {member.key: member.name for member in history.state.members}
     reverting_rounds = [rounds.stop for rounds in list_reverted_ranges(reverts) if model_round in rounds]
@@ -236,7 +236,7 @@ def _summarize_entries(
         **({"frozen_tensors": frozen_tensors} if frozen_tensors else {}),
         "contributors": sorted(contributors.values(), key=lambda item: (item["member"], item["first_round"])),
         **({"code_versions": code_versions} if any(item["code"] for item in code_versions) else {}),
-        **({"statistics": statistics} if statistics else {}),
+        **results,
         "last_round": entry_count,
         "reverted_by": next(iter(reverting_rounds), None),
         "entry": entry_view,

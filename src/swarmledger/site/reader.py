@@ -9,8 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Self
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.ledger.commands.records import list_evaluations
-from swarmledger.ledger.commands.statistic_records import Statistics
+from swarmledger.ledger.commands.records import CommandState, list_evaluations
 from swarmledger.ledger.commands.studies import Catalog
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import CommittedDecision, CommittedEntry, Entry, Evaluation
@@ -73,7 +72,7 @@ class SiteReader:
         """Those of the open round."""
         self.database_error: str | None = None
         self._database: Database | None = None
-        self._open_statistics: Statistics = ()
+        self._open_command_state = CommandState()
         try:
             is_original = is_original_directory(self.disk)
             file_damage = self.disk.find_header_damage() or self.disk.find_log_damage(is_original=is_original)
@@ -122,7 +121,7 @@ class SiteReader:
         self.pending_evaluations = list({item.signature: item for item in evaluations}.values())
         records = database.read_values(APPROVALS_PREFIX, SignedApprovals) if state.needs_import else []
         self.addresses = {record.signer: record.address for record in records} | dict(state.command_state.addresses)
-        self.studies, self._open_statistics = state.command_state.studies, state.command_state.statistics
+        self.studies, self._open_command_state = state.command_state.studies, state.command_state
 
     def __enter__(self) -> Self:
         return self
@@ -136,9 +135,9 @@ class SiteReader:
         return self.history.state.round
 
     @property
-    def statistics(self) -> Statistics:
-        """Those after `decisions`."""
-        return self._open_statistics if self.decisions else self.history.state.command_state.statistics
+    def command_state(self) -> CommandState:
+        """That after `decisions`."""
+        return self._open_command_state if self.decisions else self.history.state.command_state
 
     @property
     def is_empty(self) -> bool:

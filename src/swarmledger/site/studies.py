@@ -20,11 +20,14 @@ from swarmledger.files import (
 )
 from swarmledger.ledger.genesis import Genesis, format_member, parse_member
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
+from swarmledger.ledger.shared_files import get_model_id
 from swarmledger.site import directory
 from swarmledger.site.config import SiteConfig, format_config
 from swarmledger.site.creation import generate_token
 from swarmledger.site.directory import Site
 from swarmledger.site.founding import encode_genesis
+from swarmledger.site.reader import SiteReader
+from swarmledger.storage import shared_files
 from swarmledger.storage.data_directory import initialize_data_directory
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
 from swarmledger.storage.marker import remove_markers
@@ -148,9 +151,13 @@ def delete_models(path: Path) -> int:
     """Return the freed bytes. The marker is first, so that `verify` never takes a deleted model for a lost one."""
     if not (path / directory.DELETED_NAME).exists():
         write_file(path / directory.DELETED_NAME, b"")
-    byte_count = 0
-    for name in ("models", "partial", "scratch", "masked"):
-        for file_path in (path / directory.DATA_NAME / name).glob("*"):
+    byte_count, patterns = 0, ["models/*", "partial/*", "scratch/*", "masked/*"]
+    if any((path / directory.DATA_NAME / shared_files.DIRECTORY).glob("*")):
+        with SiteReader(Site(path)) as reader:
+            models = reader.command_state.published_models
+        patterns += (f"{shared_files.get_file_name(get_model_id(model))}*" for model in models)
+    for pattern in patterns:
+        for file_path in (path / directory.DATA_NAME).glob(pattern):
             byte_count += file_path.stat().st_size
             file_path.unlink()
     return byte_count

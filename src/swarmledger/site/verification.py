@@ -7,7 +7,7 @@ from swarmledger.ledger.state import create_initial_state
 from swarmledger.site.entry_verification import verify_entries
 from swarmledger.site.model_file import ProgressCallback, ignore_progress
 from swarmledger.site.reader import SiteReader
-from swarmledger.site.statistics import list_statistic_decisions, verify_decisions
+from swarmledger.site.results import list_result_decisions, verify_decisions
 from swarmledger.storage.models import CorruptModelError
 
 
@@ -24,7 +24,7 @@ def verify_ledger(reader: SiteReader, on_progress: ProgressCallback = ignore_pro
         on_progress(1)
     if committed is not None and hash_value(committed.entry) != reader.history.state.entry_hash:
         raise LedgerError(f"the stored entries end with round {committed.entry.round}, not {reader.committed_round}")
-    verify_decisions(reader.history.state, list_statistic_decisions(reader))
+    verify_decisions(reader.history.state, list_result_decisions(reader))
 
 
 def verify_models(reader: SiteReader, on_progress: ProgressCallback = ignore_progress) -> ModelReport:

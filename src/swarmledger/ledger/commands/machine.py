@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.commands.approvals import ApprovalTable
 from swarmledger.ledger.commands.context import CommandContext
+from swarmledger.ledger.commands.model_records import ModelOperation
+from swarmledger.ledger.commands.published_models import apply_model_operation, check_model_operation
 from swarmledger.ledger.commands.records import (
     ChangeApprovals,
     Command,
@@ -68,7 +70,8 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
     if not commands:
         return state
     addresses, approvals, progress = dict(state.addresses), ApprovalTable(context), state.import_progress
-    studies, statistics, members = state.studies, state.statistics, context.configuration.members
+    studies, statistics, models = state.studies, state.statistics, state.published_models
+    members = context.configuration.members
     for command in commands:
         match operation := command.operation:
             case ChangeApprovals():
@@ -86,6 +89,8 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
                 studies = apply_study_operation(studies, members, signer, operation)
             case _ if isinstance(operation, StatisticOperation):
                 statistics = apply_statistic_operation(context, statistics, command.signer, operation)
+            case _ if isinstance(operation, ModelOperation):
+                models = apply_model_operation(context, models, command.signer, operation)
     next_sequences = dict(state.next_sequences) | {command.signer: command.sequence + 1 for command in commands}
     return replace(
         approvals.create_state(),
@@ -94,6 +99,7 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
         import_progress=progress,
         studies=studies,
         statistics=statistics,
+        published_models=models,
     )
 
 
@@ -132,6 +138,8 @@ def _check_operation(context: CommandContext, operation: Operation) -> None:
             check_study_operation(operation)
         case _ if isinstance(operation, StatisticOperation):
             check_statistic_operation(operation)
+        case _ if isinstance(operation, ModelOperation):
+            check_model_operation(operation)
 
 
 def _check_evaluated_round(context: CommandContext, round_number: int) -> None:

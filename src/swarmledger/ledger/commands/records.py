@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from swarmledger.ledger.commands.model_records import ModelOperation, PublishedModels
 from swarmledger.ledger.commands.statistic_records import StatisticOperation, Statistics
 from swarmledger.ledger.commands.study_records import StudyOperation, StudyProposal
 from swarmledger.ledger.encoding import Record
@@ -51,7 +52,9 @@ class ImportRecords(Record, frozen=True, tag=3):
     evaluations: tuple[Evaluation, ...] = ()
 
 
-Operation = ChangeApprovals | Evaluate | SetAddress | ImportRecords | StudyOperation | StatisticOperation
+Operation = (
+    ChangeApprovals | Evaluate | SetAddress | ImportRecords | StudyOperation | StatisticOperation | ModelOperation
+)
 
 
 class Command(SignedRecord, frozen=True):
@@ -91,6 +94,7 @@ class CommandState(Record, frozen=True):
     studies: tuple[StudyProposal, ...] = ()
     """Those of a consortium."""
     statistics: Statistics = ()
+    published_models: PublishedModels = ()
 
 
 def sign_command(signer: Signer, sequence: int, operation: Operation) -> Command:

@@ -1,0 +1,50 @@
+"""The evidence of statistics and published models: the entries up to their last change, and the later decisions."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from swarmledger.ledger.commands.model_records import ModelOperation
+from swarmledger.ledger.commands.published_models import describe_published_model
+from swarmledger.ledger.commands.statistic_records import StatisticOperation
+from swarmledger.ledger.commands.statistics import describe_statistic
+from swarmledger.ledger.encoding import LedgerError, hash_value
+from swarmledger.ledger.entry import CommittedDecision, check_certificate
+from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.validation import validate_decision
+from swarmledger.site.reader import SiteReader
+
+
+def find_last_result(reader: SiteReader) -> int:
+    """Return the last round that released a total or changed a published model, or 0. It may be the open round."""
+    state = reader.command_state
+    rounds = [item.release_round or 0 for item in state.statistics]
+    return max(rounds + [item.changed_round for item in state.published_models], default=0)
+
+
+def list_result_decisions(reader: SiteReader) -> list[CommittedDecision]:
+    """Return the open round's decisions, up to the last one about a statistic or a published model."""
+    decisions, types = list(reader.decisions), StatisticOperation | ModelOperation
+    while decisions and not any(isinstance(item.operation, types) for item in decisions[-1].value.commands):
+        decisions.pop()
+    return decisions
+
+
+def verify_decisions(state: StudyState, decisions: Iterable[CommittedDecision]) -> StudyState:
+    for committed in decisions:
+        try:
+            check_certificate(state.study_id, state.members, hash_value(committed.decision), committed.certificate)
+            state = validate_decision(state, committed.decision)
+        except LedgerError as error:
+            raise LedgerError(
+                f"decision {len(state.decisions)} of round {state.round + 1} is invalid: {error}"
+            ) from None
+    return state
+
+
+def summarize_results(state: StudyState) -> dict[str, Any]:
+    """It omits the empty fields, as do the bundles of earlier formats."""
+    results = {
+        "statistics": {item.name: describe_statistic(item) for item in state.command_state.statistics if item.total},
+        "published_models": [describe_published_model(item) for item in state.command_state.published_models],
+    }
+    return {name: value for name, value in results.items() if value}
