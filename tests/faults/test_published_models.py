@@ -75,7 +75,7 @@ def test_invalid_models_are_refused_and_a_trainer_only_scores(create_cluster, tm
     publish_weights(peer, weights, path)
     for other_weights, message in (
         (compute_update(weights, "other", 1), "use a new name"),
-        (create_weights(8), "shape"),
+        (create_weights(8), "in the study's model"),
         (weights | {"weight": weights["weight"] * np.float32("nan")}, "weight"),
     ):
         with pytest.raises(HarnessError, match=f"error: .*{message}"):

@@ -14,13 +14,10 @@ from swarmledger.cli.verification import format_score_rows
 from swarmledger.client.http import ApiConnection
 from swarmledger.client.model import TRANSFER_TIMEOUT_SECONDS, format_model_path
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.files import attribute_errors
 from swarmledger.ledger.commands.published_models import describe_published_model
-from swarmledger.merge.schema import HEADER_PREFIX_BYTES
 from swarmledger.site.directory import Site
 from swarmledger.site.model_file import ModelFile
 from swarmledger.site.reader import SiteReader
-from swarmledger.storage.models import create_layout
 from swarmledger.text import format_list
 
 # The peer reads and syncs the file before it answers.
@@ -44,8 +41,6 @@ def publish_command(study_directory: Path, model_path: Path, name: str, as_json:
     path, genesis = format_model_path(name), _open_study(study_directory).read_genesis()
     model, connection = ModelFile(model_path, genesis), ApiConnection.from_site(study_directory)
     layout = model.layout
-    with attribute_errors(model_path):
-        create_layout(genesis).map_header(layout.header[HEADER_PREFIX_BYTES:])
     if model.unverified_names:
         click.echo(f"Note: these local tensors stay at this site: {format_list(model.unverified_names)}", err=True)
     with show_progress("Hashing the model", layout.data_size) as advance:

@@ -31,7 +31,7 @@ def match_study_tensors(
     try:
         return _match_tensors(locations, genesis)
     except SchemaError as error:
-        raise SchemaError(f"no round has this model: {error}") from None
+        raise SchemaError(f"no round can have these tensors: {error}") from None
 
 
 def _match_tensors(
