@@ -24,3 +24,4 @@ A consortium's disk already reports its study's budget as free space, so the sam
 - With 40 sites that each publish a model, every member stores 40 models, and reads them at each start.
 - A site without space logs a warning and answers 507 to its scorer. The status has no warning for it.
 - If a majority lacks the space, changes of the members wait until the model is retracted.
+- A new disk does not vote while it can fetch a model that it sees at fewer than a majority. With several groups it hears only its neighbors, so it first downloads every published model.

@@ -48,7 +48,7 @@ With the archive's limit raised, three real peers copied a file of 600 MB from o
 | The same with one writeback per request | 38 | 231 MB |
 | Chunks of 64 KiB (chosen) | 8.3 | 106 MB |
 
-Files of gigabytes still need three things. The disk forecast and a consortium's reservations do not count shared files, `study delete` keeps them, and every start reads them whole. [published-models.md](published-models.md) later solved the first two for models.
+Files of gigabytes still need three things. The disk forecast and a consortium's reservations do not count shared files, `study delete` keeps them, and every start reads them whole. [published-models.md](published-models.md) adds a check of the free space and the deletion, for models.
 
 ## Wrong guesses
 
