@@ -28,6 +28,13 @@ CPU per idle study in ms per second, for 20 studies of 100 kB on three cores of 
 | The reconciler and the runner stop polling during a sleep | 4 | 1.2 to 1.6 |
 | The disk's jobs start once a minute during a sleep, and the full collection waits for other work. Measured together. | 4 | 0.6 to 0.9 |
 
+`benchmarks.many_studies idle` then gave these figures per study, in one run each. A finished study took no measurable time, but the process did not shrink.
+
+| Sites | Studies | Idle: ms per second | Idle: MB | Finished: MB |
+|---|---|---|---|---|
+| 3 | 100 | 0.41 | 0.8 | 1.1 |
+| 16 | 10 | 0.66 | 1.7 | 2.2 |
+
 I expected the sleep to divide the cost by eight. But worker threads then took a third of the time, for the check of the free space and the scrub of a tiny model. The full garbage collection had a fifth of the samples, because it visits every study's objects.
 
 A quarter of what remains is the thread per study that looks for a deleted data directory every 2 s. It stays, because a longer interval would let a peer write to deleted files for longer.
