@@ -128,7 +128,9 @@ class ModelStore(ModelIndex):
         stored_hashes = await self._context.runtime.run_blocking(lambda: set(self.files.list_models()))
         partial_names = await self._context.runtime.run_blocking(lambda: set(self.files.list_partials()))
         for model_hash in dict.fromkeys(self.missing.values()):
-            if model_hash not in stored_hashes and model_hash.hex() not in partial_names:
+            if model_hash not in stored_hashes and (
+                model_hash.hex() not in partial_names or not await self._is_partial_complete(model_hash)
+            ):
                 continue
             restore = self.files.restore_model if model_hash in stored_hashes else self.files.restore_partial
             async with self._get_lock(model_hash.hex()):
@@ -211,6 +213,14 @@ class ModelStore(ModelIndex):
         async with self._get_lock(model_hash.hex()):
             if model_hash not in self.held:
                 await self._context.runtime.run_blocking(lambda: self.files.remove_model(model_hash))
+
+    async def _is_partial_complete(self, model_hash: bytes) -> bool:
+        """This takes no lock, because a resumed download would wait for the hash of its whole file."""
+        if model_hash.hex() not in self._opened_partials:
+            with contextlib.suppress(CorruptModelError):
+                await self._context.runtime.run_blocking(lambda: self.files.verify_partial(model_hash))
+                return True
+        return False
 
     def _can_store_difference(self, model: StoredModel, difference: DifferenceWriter) -> bool:
         is_base_complete = difference.base_hash in self.held and difference.base_hash not in self._pending

@@ -210,12 +210,16 @@ class ModelFiles:
         self.open_model(model_hash).content.file.sync()
         self.sync_models()
 
+    def verify_partial(self, model_hash: bytes) -> bytes:
+        """Return the manifest of a model whose partial file is complete, or raise CorruptModelError."""
+        with _detect_unreadable_file(model_hash):
+            file = self._disk.open_file(f"partial/{model_hash.hex()}")
+        return self._verify_file(file, model_hash, len).manifest
+
     def restore_partial(self, model_hash: bytes) -> None:
         """Install the partial file of a model if it is complete, or raise CorruptModelError."""
         name = model_hash.hex()
-        with _detect_unreadable_file(model_hash):
-            file = self._disk.open_file(f"partial/{name}")
-        manifest = self._verify_file(file, model_hash, len).manifest
+        manifest = self.verify_partial(model_hash)
         content = ChunkFile(self._disk.open_file(f"partial/{name}", create=True), self.layout)
         content.file.write(0, self.layout.header)
         for indices in content.list_batches():
