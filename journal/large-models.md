@@ -89,13 +89,40 @@ A profile of the peer (`perf`, and `py-spy --gil`) corrected the estimate above.
 | Deltas are encoded in the batch's work space | A result takes at most a chunk's size instead of twice that. Not timed. |
 | Each round gets a new scratch file | The kernel writes an inode 30 s after its first change, so a reused file reached the disk. Not timed alone. |
 | The gather writes the full file to an idle disk, two windows at a time | The disk starts one gather earlier. That gains nothing once it is the bound. |
-| A resumed download verifies its file in batches on all compute threads | CATCHUP |
+| A resumed download verifies its file in batches on all compute threads | Nothing measurable, because the next row hid it |
+| The search for a complete partial file hashes it without its lock | A catch-up of 1.1 GB at 1 Gbit/s that resumes halfway: 8.3 to 6.3 s from the start of the process, in one run each. The link needs 4.5. |
 
 The checksum came from a run with one site on 32 idle AVX2 cores. Its submission still took 4.5 s, and its two passes over the merged file about 3 s each. Both sequential stages contained a BLAKE3 pass, which without AVX-512 is about as slow as the SHA-256 beside it. A checksum is recorded only for bytes that then pass their digest, and a chunk from another peer is always hashed.
 
 `sync_file_range` reports a write error once, so the gather waits for its last window before it returns. Without that wait, a later `fsync` succeeded over dropped pages, which `test_write_error_that_the_gather_takes_from_a_window_loses_no_page` detects.
 
-RESULTS
+### Results
+
+K on AVX2, in its second round. The two float32 rows alternated.
+
+| Version | Blocked seconds | Submitted | Gathered | Peer's CPU seconds | Peer's memory, models |
+|---|---|--:|--:|--:|--:|
+| Before, `int2`, float32 | 9.9, 11.2, 9.4 | 8.2 | 8.7 | 21.7 | 0.26 |
+| **All changes, `int2`, float32** | **6.9, 7.2, 6.7** | 4.5 | 6.2 | 19.3 | 0.26 |
+
+The next rows are one run each, from before the checksums, the shorter lock and the deltas' work space. They list every round.
+
+| Case | Blocked seconds | Peer's CPU seconds | Peer's memory, models |
+|---|---|--:|--:|
+| `int2`, float32 | 7.3, 6.7, 15.1, 6.8, 18.6, 7.4 | 24 | 0.26 |
+| `int2`, bfloat16 | 8.8, 9.8, 16.2 | 38 | 0.30 |
+| `lossless`, bfloat16 | 10.1, 20.7, 8.8 | 43 | 0.38 |
+| `int8`, bfloat16 | 10.9, 21.6 | 55 | 0.40 |
+
+**The target of 3 s is not met,** for three reasons.
+
+- **The disk.** That machine wrote and synced four models in 19.5 s (`--measure-disk`). Its disk takes bursts and then stalls: in the last `int2` and `int8` rounds in bfloat16, the vote followed the gather by 6 and 11 s. With 3 s of training, no round can average below about 15 s there unless it skips full files. `lossless` is within 1.3 times the disk's time.
+- **The cores.** A site's peer and trainer use 24 CPU seconds with float32, which is 3 s on its eight cores if nothing waits.
+- **The GIL.** Half of the cores are still idle. The gather now ends 1.6 s after the submission, which is nearly a whole SHA-256 pass. The probable cause is the NumPy sample: it releases the GIL hundreds of times, and the hash waits for its chunk. On eight loaded cores a sample took up to 0.95 s for 0.03 CPU seconds. [Starting no job during a sample](../experiments/exclusive-samples.patch) cut that to 0.22 s, but left the round at 6.4 s on those cores. It was not measured on an idle machine, and is not adopted.
+
+A catch-up of 1.1 GB at 1 Gbit/s takes 10.4 to 10.7 s, or 1.18 to 1.22 times the link's time. The download itself takes 1.05 times that, which is the packets' headers, and starting the process takes most of the other 1.2 s. That extrapolates to 1.08 at 4.5 GB, which was not measured.
+
+Three sites ran four `int2` rounds of 2.01 GB in bfloat16 on eight overloaded cores, with `--sites 3 --parameters 1e9 --rounds 4 --wipe-round 2`. One peer was killed and erased after its submission in round 2. It caught up, every round merged all three updates, and every trainer's module had the ledger's hash. A site's disk peaked at 3.9 models, and the first peer's memory at 0.36.
 
 ### Tried or considered, and not built
 
@@ -105,6 +132,7 @@ RESULTS
 | A native function per stage, with both runs and their comparison | It would hold a second copy of the chunk formats and of the checks, which the fault injection cannot reach. |
 | Running each kernel twice inside one native call | It halves the Python of a stage, but a bit that flips between a kernel and the digest would pass. |
 | Mapping the base instead of reading it | It saves two copies, but a read error would kill the peer with SIGBUS. |
+| Skipping the holes of a partial file with `SEEK_DATA` | Built, on the wrong guess that reading them delayed a resumed download. It gained nothing, and was removed. |
 | A maximum per lane for the amplitude of `int8` blocks | Built. It was no faster, and was removed. |
 | Choosing the 16-bit delta before computing the codes | It would save a third of an `int8` encoding of bfloat16, but could double the bytes of a sparse update. |
 
