@@ -25,3 +25,5 @@ Replies are judged against the poller's current round, not the one at the start.
 Nothing is sent until a client asks for the latest round, and one success lasts for the process's life. A peer polls at most once per heartbeat interval, so a leader of 1,000 members makes at most 400 calls per second, which is its heartbeat rate.
 
 The first version asked every reporter, and the second two of them. Now a peer asks one, the leader if it can. In a test, 12 of 32 members in 8 groups restart together, and the study makes at most 128 calls for reports. With 36 members in 16 groups it made 439 with two reporters and 311 with one: there, a member's neighbors are nearly a majority, so many members poll by themselves.
+
+Just after a commit, the former leader is the only reporter that many peers know, and it follows nobody yet. They asked it, so two peers polled: 124 calls for 12 requests. A reporter without a leader now stands for the `next_leader` of the ledger, which makes 62.

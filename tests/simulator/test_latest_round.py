@@ -74,9 +74,6 @@ def test_peers_without_a_direct_quorum_share_the_polls_of_the_leader(monkeypatch
         request_counts[type(request)] += 1
         return call(rpc, destination, request, reply_type)
 
-    def get_leader(site):
-        return site.peer.replica.election.leader, site.peer.history.state.round
-
     async def run_scenario(study):
         await wait_for_more_rounds(study, 3)
         restarted_sites = [site for site in study.sites if not site.peer.replica.election.led_ballot][-12:]
@@ -88,9 +85,6 @@ def test_peers_without_a_direct_quorum_share_the_polls_of_the_leader(monkeypatch
         await wait_for_more_rounds(study, 2)
         assert member_count / 2 <= request_counts[RoundReportRequest] <= 4 * member_count
         restart_request_count = request_counts[RoundReportRequest]
-        # During a change of the leader, both leaders are asked.
-        expected = study.checker.state.next_leader, study.checker.state.round
-        await wait_until(study, lambda: all(get_leader(site) == expected for site in study.sites), "the next leader")
         request_counts.clear()
         assert (
             min(await asyncio.gather(*(request_latest_round(study, site) for site in restarted_sites))) >= start_round

@@ -100,12 +100,13 @@ class LatestRound:
         counter = QuorumCounter(state, {key: report for key, report in reports.items() if not has_later_value(report)})
         return counter.has_quorum and not self._table.ahead
 
-    def _choose_reporters(self, poll: Poll, now: float) -> list[Key]:
+    def _choose_reporters(self, state: StudyState, poll: Poll, now: float) -> list[Key]:
         """All peers prefer the leader, so that they share its polls. Its next poll may be a heartbeat away.
 
         A peer that has just started may hear a former leader first, and knows the leader only from that one's status.
+        Just after a commit, that status names no leader yet.
         """
-        leaders = (status.followed_leader for status in self._table.reporters.values())
+        leaders = (status.followed_leader or state.next_leader for status in self._table.reporters.values())
         reachable_leaders = [key for key in dict.fromkeys(leaders) if key is not None and self._has_route(key)]
         reporters = dict.fromkeys([*reachable_leaders, *self._table.reporters])
         start_times = [started_at for key, started_at in poll.delegation_times.items() if key in reporters]
@@ -120,7 +121,7 @@ class LatestRound:
         keys = [key for key in self._detector.online if key in state.members and key not in poll.reports]
         if not self._table.counter.has_quorum:
             request = LatestRoundRequest()
-            keys = self._choose_reporters(poll, now)
+            keys = self._choose_reporters(state, poll, now)
         for key in keys:
             if key != self._detector.key and (key not in poll.calls or poll.calls[key].request != request):
                 poll.calls[key] = Call(key, request)
