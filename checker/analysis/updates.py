@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -20,6 +20,8 @@ DEFECT_CODES = ("invalid_update", "too_large", "wrong_base_model")
 MIN_MASKED_UPDATE_COUNT = 3
 DEFAULT_MAX_GROUP_SIZE = 96
 MAX_MASKED_GROUP_SIZE = 64
+# Of the kinds of one `wrong_values` fault, only `stored_chunk` and `copied_chunk` can hit a signed plain update.
+MAX_PLAIN_WITHDRAWAL_COUNT = 2
 # After repeated updates, as in docs/secure-aggregation.md.
 MAX_WEIGHT_FACTOR = 12
 MAX_RETRIED_WEIGHT_FACTOR = 68
@@ -94,16 +96,25 @@ def check_outliers(timeline: Timeline, report: Report) -> None:
         previous_median = statistics.median_low(merged_distances or [0]) or previous_median
 
 
-def _may_have_lost_update(timeline: Timeline, site: str, start_time: float, end_time: float) -> bool:
-    """A peer forgets its update at a restart, and withdraws one that has changed in its memory."""
-    faults = (fault for fault in timeline.faults if fault.kind == "wrong_values" and site in fault.sites)
-    has_restarted = bool(timeline.get_events_between("start", site, start_time, end_time))
-    return has_restarted or any(fault.overlaps(start_time, end_time) for fault in faults)
+def _take_withdrawal(timeline: Timeline, earlier: Event, end_time: float, counts: Counter[float]) -> bool:
+    """Return whether a `wrong_values` fault explains that the peer withdrew `earlier`, which is then never merged.
+
+    `counts` has the withdrawals of plain updates by the fault's start. Masking can fail under any of its kinds.
+    """
+    updates = timeline.entries.get(earlier["round"], {}).get("updates", [])
+    faults = (fault for fault in timeline.faults if fault.kind == "wrong_values" and earlier["site"] in fault.sites)
+    fault = next((fault for fault in faults if fault.overlaps(earlier["time"], end_time)), None)
+    if fault is None or any(update["update_hash"].startswith(earlier["update_hash"]) for update in updates):
+        return False
+    if not timeline.studies.get(earlier["round"], {}).get("secure_aggregation"):
+        counts[fault.start_time] += 1
+    return counts[fault.start_time] <= MAX_PLAIN_WITHDRAWAL_COUNT
 
 
 def check_answers(timeline: Timeline, report: Report) -> None:
     submissions = index_by_update_hash(timeline, "submit")
     accepted: dict[tuple[str, int], Event] = {}
+    withdrawal_counts = Counter[float]()
     for answer in timeline.get_events("answer"):
         submission = submissions[answer["update_hash"]]
         site, round_number, kind = submission["site"], submission["round"], submission["kind"]
@@ -120,7 +131,11 @@ def check_answers(timeline: Timeline, report: Report) -> None:
         if kind != "valid":
             report.add_violation("bad_accepted", answer["time"], f"a {kind} update was accepted: {submission}")
         earlier = accepted.get((site, round_number))
-        if earlier and not _may_have_lost_update(timeline, site, earlier["time"], answer["time"]):
+        if (
+            earlier
+            and not timeline.get_events_between("start", site, earlier["time"], answer["time"])
+            and not _take_withdrawal(timeline, earlier, answer["time"], withdrawal_counts)
+        ):
             report.add_violation("conflict_accepted", answer["time"], f"both {earlier} and {submission} were accepted")
         accepted[site, round_number] = submission
     for event in timeline.get_events("repeat"):

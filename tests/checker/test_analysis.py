@@ -335,6 +335,23 @@ def test_second_update_is_acceptable_only_after_restart(history):
     assert history.get_failed_checks() == set()
 
 
+@pytest.mark.parametrize(
+    ("times", "is_conflict"),
+    [
+        pytest.param([123, 124], False, id="two withdrawals"),
+        pytest.param([122, 123, 124], True, id="more withdrawals than bit flips"),
+        pytest.param([128], True, id="first update is merged"),
+    ],
+)
+def test_wrong_values_explain_only_few_updates_that_are_not_merged(history, times, is_conflict):
+    history.add("fault", 121, id=1, kind="wrong_values", sites=[SITES[0]], groups=[])
+    history.add("heal", 129, id=1)
+    for time in times:
+        history.add_submission(SITES[0], 3, 700 + time, time)
+    history.events.sort(key=lambda event: event["time"])
+    assert ("conflict_accepted" in history.get_failed_checks()) == is_conflict
+
+
 def test_change_needs_majority_of_approvals(history):
     change = {"type": "add", "member": OUTSIDER, "fingerprint": "key-3"}
     history.entries[LAST_ROUND].update(changes=[change], next_members=[*SITES, OUTSIDER])
