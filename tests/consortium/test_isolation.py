@@ -156,6 +156,7 @@ def test_finished_study_is_suspended_resumes_on_demand_and_can_be_deleted(create
     consortium[2].stop()
     study[0].request("PUT", "/v1/rounds/2/evaluation", {"metrics": {"auc": 0.75}}, timeout_seconds=30)
     wait_for_suspension(study)
+    assert consortium[0].request("GET", "/v1/studies/dashboard")["studies"][0]["scores"]["auc"] == [[2, 0.75]]
     consortium.start(consortium[2:])
     wait_until(
         lambda: consortium[2].request("GET", "/v1/studies/dashboard")["studies"][0]["scores"].get("auc") == [[2, 0.75]]

@@ -40,7 +40,7 @@ def write_large_study(cluster, member_count, round_count, names=None, exclusions
         member = Member(names[index], Signer(private_key, b"").key, None, bytes(INCARNATION_SIZE))
         member_paths.append(cluster.directory / f"member-{index}.json")
         member_paths[-1].write_text(json.dumps(format_member(member)))
-    cluster.found_study(extra_member_paths=member_paths, round_interval_seconds=600)
+    cluster.found_study(extra_member_paths=member_paths, round_interval_seconds=600, max_group_size=64)
     state, generator = create_initial_state(site.read_genesis()), random.Random(0)
     signers = [Signer(private_key, state.study_id) for private_key in private_keys]
     with contextlib.closing(Database(LocalDisk(site.data_path))) as database:

@@ -45,14 +45,15 @@ def get_reason(leader, index):
     return leader.planner.get_exclusion_reason(leader.keys[index])
 
 
-def test_weights_follow_the_link_rates_until_the_first_upload():
+@pytest.mark.parametrize(("last_link", "last_weight"), [({"link_bytes_per_second": 80e6}, 1), (SLOW_LINK, 0)])
+def test_weights_follow_the_link_rates_until_the_first_upload(last_link, last_weight):
     leader = Leader(5)
     leader.set_fields([3], link_bytes_per_second=85e6)
-    leader.set_fields([4], link_bytes_per_second=80e6)
-    assert list(leader.run_until(-90).owner_weights) == [4, 4, 4, 4, 1]
+    leader.set_fields([4], **last_link)
+    assert list(leader.run_until(-90).owner_weights) == [4, 4, 4, 4, last_weight]
     leader.announce_updates([0])
     leader.set_fields([1], **SLOW_LINK)
-    assert list(leader.run_until(-80).owner_weights) == [4, 4, 4, 4, 1]
+    assert list(leader.run_until(-80).owner_weights) == [4, 4, 4, 4, last_weight]
 
 
 def test_first_estimates_drop_no_upload():
@@ -217,6 +218,10 @@ def test_failed_owner_is_replaced_only_if_most_members_lack_its_chunks(waiting_i
     leader.stopped_indices.add(9)
     assert leader.run_until(6).excluded_owners == ((9,) if is_redone else ())
     assert 9 in leader.listed_indices
+    if is_redone:
+        leader.report_lost_update(9, 4)
+        leader.run_until(6.25)
+        assert leader.listed_indices == ALL[:9] and get_reason(leader, 9) == ExclusionReason.UPLOAD_INCOMPLETE
 
 
 def test_reported_loss_drops_no_update_that_its_site_still_announces():
