@@ -346,8 +346,8 @@ def test_second_update_is_acceptable_only_after_restart(history):
 def test_wrong_values_explain_only_few_updates_that_are_not_merged(history, times, is_conflict):
     history.add("fault", 121, id=1, kind="wrong_values", sites=[SITES[0]], groups=[])
     history.add("heal", 129, id=1)
-    for time in times:
-        history.add_submission(SITES[0], 3, 700 + time, time)
+    for submit_time in times:
+        history.add_submission(SITES[0], 3, 700 + submit_time, submit_time)
     history.events.sort(key=lambda event: event["time"])
     assert ("conflict_accepted" in history.get_failed_checks()) == is_conflict
 
