@@ -136,3 +136,7 @@ The simulator found one bug: after the decision, the planner read the announceme
 ## A new scale on uneven links
 
 In the first round of workload E, the leader took a new scale from 29 updates, 6 s before the seal. That restarted all uploads, and the planner then dropped 16 slow sites as `upload_too_slow`: the round committed after 26 s with an inclusion of 21%. A site's cutoff now moves by the upload time that the new scale has cost it, at most by one interval. The same round then merged every timely update, and committed 138 s after the deadline, although one upload at 30 Mbit/s needs about 85 s; the rest was not traced. Not tried: a first scale with room for the sites that have yet to submit.
+
+## The recognizer of weight decay stays
+
+Updates now declare their untrained tensors, and the callbacks do so automatically. But a program for `Client` or HTTP that was written for 0.4.0 declares nothing. Without `masking/weight_decay.py`, its AdamW step in another site's head would count as a contribution again, and expose that site. The recognizer now skips a matrix once one of its runs is trained, so it reads a few elements per matrix.
