@@ -93,7 +93,27 @@ The kernel starts to write at a tenth of the free memory, which is about 10 GB t
 | Free the inputs at the decision, and close their file | Built. The kernel then drops their pages unwritten. |
 | Serve the sums from their synced file | Built; it removes 0.5 model sizes from the scratch file. |
 
-RESULT
+## Result
+
+K on another AVX2 machine, with all changes. The three built rows above were not timed separately. Release 0.4.0 ran once, between the second and the third run, with an equivalent script. It had taken 61 and 33 s on an earlier machine. On the machine of the previous section, it did not finish two rounds in 170 s, setup included.
+
+| Version | First round | Second round | Peer's memory, models | Disk, models |
+|---|--:|--:|--:|--:|
+| 0.4.0, without the checks | 110 | 73 | 0.65 | 7.4 |
+| Before the changes for the disk, on the other machine | 62, 51, 66 | 45, 46, 48 | 0.29 | 6.4 |
+| All changes | 34, 26, 35 | 24, 29, 36 | 0.29, 0.31, 0.30 | 4.95, 4.96, 4.98 |
+| Target | 10 | 8 | 0.3 | 5 |
+
+| Seconds into the second round, at the last site | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Submitted | 10.9 | 9.6 | 10.3 |
+| The sums are synced | 11.8 | 11.2 | 11.2 |
+| Gathered | 18.6 | 17.8 | 18.5 |
+| The model is synced | 22.9 | 27.9 | 33.5 |
+
+**The targets for the time are missed.** The first 18 s are CPU time, of which a peer uses 67 to 72 s per round, and the rest is the model's `fsync`. The disk's peak holds on loopback only: a slow link keeps up to 0.75 model sizes more of masked chunks, and a larger step has a larger delta.
+
+Not tried: a vote on the `int8` difference of a 16-bit model, which exceeds `MAX_STORED_DIFFERENCE_FRACTION`. It would take the model's `fsync` out of a round that follows a long training, but K's next round would wait for it.
 
 ## The third byte of a first round
 
