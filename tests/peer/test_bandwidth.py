@@ -82,3 +82,14 @@ def test_link_rate_after_a_round_with_a_small_update(download_rate, expected_rat
     bandwidth.record_download(52_000_000, 52_000_000 / download_rate)
     bandwidth.open_round()
     assert bandwidth.link_rate == pytest.approx(expected_rate)
+
+
+def test_download_lowers_the_link_rate_at_once_only_after_a_round_with_a_full_share():
+    bandwidth = BandwidthEstimator(4_000_000_000)
+    bandwidth.record_probe(100e6)
+    for had_full_share, expected_rate in [(False, 95e6), (False, 90.25e6), (True, 30e6)]:
+        bandwidth.record_idle_link()
+        bandwidth.record_download(0, 0.0)
+        bandwidth.record_download(300_000_000, 10.0)
+        bandwidth.open_round(had_full_share=had_full_share)
+        assert bandwidth.link_rate == pytest.approx(expected_rate)

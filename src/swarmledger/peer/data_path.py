@@ -175,7 +175,7 @@ class DataPath:
         self.kernel_health.handle_commit(entry.round, faulty_keys)
         self.kernel_health.record_model(ModelId(entry.model_hash, entry.manifest_hash))
         self.health.handle_commit(entry)
-        self.bandwidth.open_round()
+        self.bandwidth.open_round(had_full_share=self.session.has_full_share)
         self.probe.open_round()
         previous = self._history.get_settings(entry.round)
         has_same_encoding = state.settings.compression == previous.compression and not previous.secure_aggregation

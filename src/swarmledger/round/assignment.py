@@ -3,6 +3,7 @@
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.state import FULL_OWNER_WEIGHT
 from swarmledger.merge.plan import MergePlan
 from swarmledger.protocol.input_backups import has_input_backups
 
@@ -20,6 +21,7 @@ class Assignment:
         self.owners = self.get_owners(members.get_group_index(key))
         """The owner of each chunk in the member's group. It is empty if the group has no owner."""
         self.owned_chunks = [index for index, owner in self.owners.items() if owner == key]
+        self.has_full_share = bool(self.owned_chunks) and weights[members.indices[key]] == FULL_OWNER_WEIGHT
         combiners = {index: members.keys[plan.get_combiner(index)] for index in self.owned_chunks}
         self.combined_chunks = [index for index, combiner in combiners.items() if combiner == key]
         self.other_combiners = {index: combiner for index, combiner in combiners.items() if combiner != key}

@@ -79,6 +79,10 @@ class RoundSession:
         return self._aggregation.update_bytes
 
     @property
+    def has_full_share(self) -> bool:
+        return self._assignment is not None and self._assignment.has_full_share
+
+    @property
     def stored_plan_id(self) -> bytes | None:
         return self._aggregation.stored_plan_id
 

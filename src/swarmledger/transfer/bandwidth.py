@@ -38,6 +38,8 @@ class BandwidthEstimator:
         self._is_upload_measurable = model_bytes >= tuning.MIN_MEASURABLE_MODEL_BYTES
         self._previous_peak = self._peak = self._capacity = 0.0
         self._probed_rate = 0.0
+        self._retained_peak = 0.0
+        """The peak from before the rounds in which the link carried no full share of chunks, forgotten slowly."""
         self._provisional_rate: float | None = None
         self._sample_start: tuple[float, int] | None = None
 
@@ -51,6 +53,7 @@ class BandwidthEstimator:
         """The rate of the slower direction."""
         if (rate := self.download_rate) is None or not self._is_upload_measurable:
             return rate
+        rate = max(rate, self._retained_peak)
         if self.update_bytes < rate * tuning.PROBE_SECONDS:
             # A transfer that is shorter than the probe may have been limited by the processors.
             rate = max(rate, min(self._probed_rate, rate / tuning.SHORT_TRANSFER_LINK_FRACTION))
@@ -82,8 +85,11 @@ class BandwidthEstimator:
     def record_idle_link(self) -> None:
         self._sample_start = None
 
-    def open_round(self) -> None:
+    def open_round(self, *, had_full_share: bool = True) -> None:
+        """A member without a share downloads at the pace of the median link, and would never get one again."""
         if self._peak:
+            earlier_peak = max(self._retained_peak, self._previous_peak)
+            self._retained_peak = 0.0 if had_full_share else tuning.CAPACITY_DECAY * earlier_peak
             # A sample of a small model can span a stalled merge. Pacing at that rate would keep all later ones low.
             if self._is_upload_measurable:
                 self._capacity = max(self._peak, tuning.CAPACITY_DECAY * self._capacity)
