@@ -12,6 +12,16 @@ Workload J has 72 sites, of which 24 are fast (1,000 Mbit/s), 40 medium (300) an
 
 The window had a minimum of 1 MiB, and the router of a 10 Mbit/s link queues 253 KB. So that queue overflowed for the whole gather. An owner's requests for the site's update use the same connections, and waited for retransmission timeouts that doubled. The minimum is now 80 ms of the link, and at least 192 KiB. With 28 peers on a busy machine, the slow links dropped 7 packets in three rounds instead of 118.
 
+| J-small, real, one run each | Commits |
+|---|---|
+| Before all changes | 1.11, 1.07, 1.15 |
+| The early gather and one group, with the old window | 0.50, 4.11, 1.07 |
+| That, the smaller window and the changes under [Slow uploads](#slow-uploads) | 1.76 (the host withheld CPU time), 0.92, 0.75, 0.82, 0.81 |
+| That, and the overdue time counts all outstanding bytes (not kept) | 0.56, 0.76, 0.77, 0.85 |
+| Instead four requests per share in place of eight (not kept) | 0.67, 0.70, 0.70 |
+
+Larger requests also save a fifth of the CPU time. But with all sites at once they gave 5.1 s instead of 4.9, and a last adoption of 6.1 s instead of 5.3.
+
 ## The gather before the deadline
 
 No chunk can be merged before the last site starts to submit. A fast site did that 11 s before the deadline and then needed its uplink for 9 s, so the medium sites' downloads began 2 s before the deadline.
@@ -34,11 +44,27 @@ With equal links, the site's own upload is longer than this lead, and nothing ch
 
 **What an overturned list costs.** A quantized chunk of the mean depends on every update, so a late update discards the whole gather. But the next one starts when that update arrives, which is no later than without a prediction. The limit of two predictions saved nothing, because the members continued the outdated merge. It is gone: each further prediction waits twice as long for a stable list. If a straggler arrives just at the deadline, the fast sites have lost the 21 s by which they submitted earlier.
 
+## Slow uploads
+
+The early gather overlaps the slow sites' uploads. With 36 simulated sites at a hundredth of J's rates, the first version dropped all four slow updates, which the old code had merged.
+
+| Cause | Change | Its own gain, simulated |
+|---|---|---|
+| The download's queue delayed the owners' requests. | A site that is slower than the median keeps a window of 40 ms plus two round trips while it uploads. | 18 sites: 16 of 16 updates and 2.2 s, instead of 15 and 7.8 s. With the medium sites yielding too, 3.3 s. |
+| Owners pulled the lowest chunks first. A slow site was at 70% when the fast ones began, and its link was idle until they had caught up. | Owners ask the sites in turn. | 36 sites: 32 of 32 and 4.6 s, instead of 28 and 15.5 s |
+| A fast site's update now leaves at a quarter of its link's rate, so the site seemed slow and submitted earlier. | Its upload rate counts the merged chunks too. | 12 owners in the next round instead of 32 |
+
 ## Owners
 
-One of *k* owners among *n* sites moves 1 + (*n* - 2) / *k* M in each direction. Links with 20 to 40% of the fast rate had a quarter of the full weight, so J's medium sites moved 1.5 M, which takes 48 s. Without them a fast site moves 3.9 M in 37 s. The exact optimum gives them 7% of the chunks and gains 5%, which is less than the error of the rates. So the weights are now equal, and *k* minimizes that time for the slowest owner.
+An owner of the share *s* among *n* sites moves 1 + (*n* - 2) *s* M in each direction. Links with 20 to 40% of the fast rate had a quarter of the full weight, so J's medium sites moved 1.5 M, which takes 48 s. Without them a fast site moves 3.9 M in 37 s.
 
-**Wrong: the upper quartile as the reference.** In one real round, 55 sites became owners. The owners' submissions are slower than the others', so the rule for slow machines had probably removed enough of them for the quartile to be a medium link. That rule now compares only fast sites. Fast links also measured as little as 61%, so a further owner needs two thirds of the slowest one's rate instead of half.
+| Rule | Verdict |
+|---|---|
+| Equal weights above half of the upper quartile's rate | In one real round, 55 sites became owners. Owners submit more slowly than the others, so the rule for slow machines had probably removed enough of them for the quartile to be a medium link. That rule now compares only fast sites. |
+| Equal weights for the *k* links that minimize the slowest one's time | On machines, the fast links reached 75 to 90 MB/s. At 80, they need 57 s alone, and 49 s if the medium ones have a quarter weight. A wrong *k* costs even more. |
+| Weights that equalize the times, rounded to quarters. Links with two thirds of the upper octile's rate count as equal. | Chosen. A wrong rate changes a weight by one step. |
+
+A fast site without a share downloads at the medium sites' pace. One measured 28 to 32 Mbit/s in five real rounds. A round without a full share therefore lowers the rate by 5% at most.
 
 ## One group
 
@@ -63,4 +89,6 @@ The price is a heartbeat interval of 1.5 s instead of 1 s, and 0.2 more CPU seco
 
 Two mistakes showed in the simulator. The reports of six failures arrived one by one and caused two new lists, so once one update is lost, those of all failed sites leave. And a group whose members had all failed had nobody to report, and stalled the round.
 
-A site that fails during its upload still costs a new gather, because its update is in the chunks so far. In J that can add up to 23 s, which gives the commit time that every round had before.
+A site that fails during its upload still costs a new gather, because its update is in the chunks so far. In J that can add up to 23 s, which gives the commit time that every round had before. In J-small, a leader that was killed at the deadline, before its upload had ended, gave 2.6 s.
+
+In the simulated study at a hundredth of J's rates, a leader that paused 0.1 s after the deadline added 1.9 s to a download of 14 s, and kept its update.

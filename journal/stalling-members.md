@@ -41,6 +41,8 @@ The probe's chunk is padding, so a member that answered it and withheld real chu
 
 The first version required a new probe for each renewal. A withholding owner costs only 1.6 to 2.6 s, in which few receivers probe, so three rounds in a row were delayed in the simulator instead of one.
 
+- **Not simplified:** without the probe's timing, "asked, sent nothing, and blamed" also marks a member that paused briefly, and a holder whose hedged request was cancelled. Each alternative needs another time limit.
+
 ## The slow end in groups of two
 
 The planner inferred the slow member from who waited for whom. In small groups, a healthy owner that waits for the slow one looks the same. Each receiver now reports the links that stay busy with one reply, and the leader blames the member that is an end of all of them, if there are at least two. A peer's only slow link also relays last.
