@@ -225,6 +225,39 @@ def test_owner_that_pauses_and_returns_with_an_empty_disk_is_not_withholding(pau
     assert_scenario_passes(run_scenario, 5, **EARLY_SETTINGS)
 
 
+@pytest.mark.parametrize("is_merged", [True, False], ids=["merged", "straggler"])
+def test_members_without_a_weight_are_not_blamed_by_a_receiver_that_got_none_of_their_chunks(is_merged):
+    async def run_scenario(study):
+        receiver, slow_sites = study.sites[0], study.sites[-2:]
+        await wait_for_more_rounds(study, 1)
+        for site in study.sites:
+            site.peer.data.bandwidth.record_probe(1e6 if site in slow_sites else 1e8)
+        await wait_for_full_round(study)
+        await wait_for_phase(study, "committed")
+        for site in () if is_merged else slow_sites:
+            site.trainer_task.cancel()
+        await asyncio.sleep(0.1)
+        assert study.checker.state.owner_weights[-2:] == bytes(2)
+        health = receiver.peer.data.health
+        # The receiver's own pause has the same effect: its requests wait, and its probes then pass at once.
+        for site in slow_sites:
+            study.loop.start_task(receiver.process, health.track_request(site.key, asyncio.Future()))
+        handle_commit = health.handle_commit
+
+        def commit_without_deliveries(*arguments):
+            assert {site.key for site in slow_sites} <= health._probed_processes.keys()
+            health._delivering_keys.clear()
+            health.handle_commit = handle_commit
+            handle_commit(*arguments)
+
+        health.handle_commit = commit_without_deliveries
+        await wait_for_more_rounds(study, 1)
+        await asyncio.sleep(0.1)
+        assert health.handle_commit == handle_commit and not receiver.peer.create_status().non_serving_members
+
+    assert_scenario_passes(run_scenario, 6, parameter_count=12_000, round_interval_seconds=12.0)
+
+
 def test_round_that_needs_a_formerly_withholding_member_awaits_it_again():
     async def run_scenario(study):
         await wait_for_full_round(study)

@@ -174,7 +174,7 @@ class DataPath:
         faulty_keys = [self._history.get_members(entry.round).keys[index] for index in entry.faulty_members]
         self.kernel_health.handle_commit(entry.round, faulty_keys)
         self.kernel_health.record_model(ModelId(entry.model_hash, entry.manifest_hash))
-        self.health.handle_commit(entry)
+        self.health.handle_commit(entry, self.session.planned_owner_keys)
         self.bandwidth.open_round(had_full_share=self.session.has_full_share)
         self.probe.open_round()
         previous = self._history.get_settings(entry.round)

@@ -5,6 +5,7 @@ sites' announcements as arguments of `advance_round`, and tells its results thro
 which the peer puts into its status. Its `Aggregation` has all that differs between a plain and a masked round.
 """
 
+import itertools
 import math
 from collections.abc import Mapping
 
@@ -77,6 +78,12 @@ class RoundSession:
     def update_bytes(self) -> int:
         """The expected size of an encoded update."""
         return self._aggregation.update_bytes
+
+    @property
+    def planned_owner_keys(self) -> set[Key]:
+        """The members with a weight in the last plan, even if their chunks have moved."""
+        weights = self._assignment.plan_inputs[0] if self._assignment else b""
+        return set(itertools.compress(self._state.members.keys, weights))
 
     @property
     def has_full_share(self) -> bool:

@@ -11,16 +11,17 @@ is a small request, and then one for a chunk of padding that needs several packe
 
 The probes continue with exponential backoff, and the first one that succeeds restores the link.
 
-A source whose first probe passes at once is *withholding* if it sent no chunk in a whole round, and the entry blames it
-as slow. A pause, a partition or a restart delays that probe. The source counts as not serving until it sends a chunk,
-restarts, or gets another try after a doubling number of rounds or round intervals.
+A source whose first probe passes at once is *withholding* if it sent no chunk in a whole round, and the entry blames
+it: it drops its update as slow, or has no update of it and takes its weight. A pause, a partition or a restart delays
+that probe. The source counts as not serving until it sends a chunk, restarts, or gets another try after a doubling
+number of rounds or round intervals.
 """
 
 import asyncio
 import dataclasses
 import logging
 import math
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Container
 from typing import NamedTuple, TypeVar
 
 from swarmledger import tuning
@@ -115,19 +116,24 @@ class LinkHealth:
                 keys.append(key)
         return tuple(state.members.indices[key] for key in dict.fromkeys(keys) if key in state.members)
 
-    def handle_commit(self, entry: Entry) -> None:
-        """Find the withholding sources. Call after the history has taken `entry`."""
+    def handle_commit(self, entry: Entry, planned_keys: Container[Key]) -> None:
+        """Find the withholding sources. Call after the history has taken `entry`.
+
+        `planned_keys` had a weight in the round's plan. A member on a slow link has none, which is no blame.
+        """
         members, state = self._history.get_members(entry.round), self._history.state
         for key, process_id in self._probed_processes.items() if entry.updates else ():
             if key in self._delivering_keys or key not in members or key not in state.members:
                 continue
             reason = dict(entry.excluded).get(members.indices[key])
-            if reason in (ExclusionReason.OFFLINE, ExclusionReason.CATCHING_UP):
+            # A merged update has reached the other owners, so the fault is at this end.
+            if reason in (None, ExclusionReason.OFFLINE, ExclusionReason.CATCHING_UP):
                 continue
             is_dropped = reason == ExclusionReason.UPLOAD_TOO_SLOW
             previous = self._withholdings.get(key)
             is_active = previous and previous.process_id == process_id and entry.round <= previous.end_round
-            if not is_active and (is_dropped or not entry.owner_weights[state.members.indices[key]]):
+            has_lost_weight = key in planned_keys and not entry.owner_weights[state.members.indices[key]]
+            if not is_active and (is_dropped or has_lost_weight):
                 round_count = 2 * previous.round_count if previous else tuning.MIN_WITHHOLDING_ROUND_COUNT
                 ends_at = self._context.get_time() + (round_count + 1) * state.settings.round_interval_seconds
                 self._withholdings[key] = _Withholding(process_id, entry.round + round_count, ends_at, round_count)
