@@ -49,6 +49,8 @@ MIN_OWNER_FRACTION = 1 / 4
 MIN_FAST_LINK_FRACTION = 1 / 8
 # A link with this part of another's rate counts as equally fast, because the measured rates of equal links differ.
 SIMILAR_RATE_RATIO = 2 / 3
+# An update that fits one window mostly measures the waits of its round.
+SMALL_UPDATE_SIMILAR_RATE_RATIO = 1 / 5
 # An owner is slow if its submission or upload takes this many times the median. See journal/data-path.md.
 SLOW_OWNER_FACTOR = 1.6
 # A submission that exceeds the median by less differs only by scheduling noise.

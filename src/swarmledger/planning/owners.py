@@ -26,24 +26,29 @@ def compute_owner_weights(
     candidate_keys: Container[Key],
     online: Mapping[Key, Observation],
     has_address: Callable[[Key], bool],
+    update_bytes: float = math.inf,
 ) -> bytes:
     """Return one weight per member, with which all owners of a group need about the same time."""
+    is_small = update_bytes < tuning.MIN_WINDOW_BYTES
+    similar_ratio = tuning.SMALL_UPDATE_SIMILAR_RATE_RATIO if is_small else tuning.SIMILAR_RATE_RATIO
     weights = bytearray(len(members))
     for group in map(members.get_group, range(members.group_count)):
         keys = [key for key in group if key in candidate_keys]
-        ratios = _compute_rate_ratios([key for key in keys if has_address(key)] or keys, online)
+        ratios = _compute_rate_ratios([key for key in keys if has_address(key)] or keys, online, similar_ratio)
         load = _compute_fastest_load(ratios.values(), len(group))
         for key, ratio in ratios.items():
             weights[members.indices[key]] = max(0, round(FULL_OWNER_WEIGHT * (load * ratio - 1) / (load - 1)))
     return bytes(weights)
 
 
-def _compute_rate_ratios(keys: Collection[Key], online: Mapping[Key, Observation]) -> dict[Key, float]:
+def _compute_rate_ratios(
+    keys: Collection[Key], online: Mapping[Key, Observation], similar_ratio: float
+) -> dict[Key, float]:
     """Return each link's rate relative to the fast links, which get 1. So do those without a rate."""
     rates = {key: rate for key in keys if (rate := online[key].progress.link_bytes_per_second)}
     fast_rate = sorted(rates.values(), reverse=True)[int(tuning.MIN_FAST_LINK_FRACTION * len(rates))] if rates else 1.0
     ratios = {key: rates.get(key, fast_rate) / fast_rate for key in keys}
-    return {key: 1.0 if ratio >= tuning.SIMILAR_RATE_RATIO else ratio for key, ratio in ratios.items()}
+    return {key: 1.0 if ratio >= similar_ratio else ratio for key, ratio in ratios.items()}
 
 
 def _compute_fastest_load(ratios: Iterable[float], site_count: int) -> float:
@@ -98,7 +103,7 @@ def find_slow_machines(state: StudyState, online: Mapping[Key, Observation], upd
     A secure round also waits for every upload, so a submission that is shorter than its upload delays nothing.
     """
     members = state.members
-    ratios = _compute_rate_ratios([key for key in online if key in members], online)
+    ratios = _compute_rate_ratios([key for key in online if key in members], online, tuning.SIMILAR_RATE_RATIO)
     progresses = {key: online[key].progress for key, ratio in ratios.items() if ratio == 1}
     seconds = {key: item.submit_seconds for key, item in progresses.items() if item.link_bytes_per_second}
     # With several groups, a moved chunk's partial sums need a relay. That pays only if the seal awaits the submission.

@@ -112,7 +112,7 @@ class SlowMemberHandler:
 
     def _compute_weights(self, members: MemberSet, keys: set[Key]) -> bytes:
         online = self._detector.online
-        weights = compute_owner_weights(members, keys, online, self._has_address)
+        weights = compute_owner_weights(members, keys, online, self._has_address, self._update_bytes)
         return concentrate_weights(members, weights, self._detector.key, online, self._update_bytes)
 
     def _replace_failed_owners(self, site_keys: Iterable[Key], reports: list[MergeProgress]) -> None:
