@@ -88,8 +88,8 @@ def train_site(arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    mode = parser.add_mutually_exclusive_group(required=True)
-    mode.add_argument("site_directory", nargs="?", type=Path)
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("site_directory", nargs="?", type=Path, help="default: SWARMLEDGER_URL, which the agent sets")
     mode.add_argument("--write-initial-model", metavar="FILE", help="write the untrained model and exit")
     parser.add_argument("--devices", type=int, default=1, help="processes for DistributedDataParallel (default: 1)")
     parser.add_argument("--output", metavar="FILE", help="write the final model")

@@ -63,7 +63,10 @@ def read_step_count(step_log_path, arguments):
 
 
 def train_site(arguments):
-    step_log_path = arguments.site_directory / "private_steps.log"
+    state_directory = arguments.site_directory or os.environ.get("SWARMLEDGER_STATE_DIRECTORY")
+    if not state_directory:
+        raise SystemExit("pass SITE_DIR, or set SWARMLEDGER_STATE_DIRECTORY to a directory for the privacy budget")
+    step_log_path = Path(state_directory) / "private_steps.log"
     step_count = read_step_count(step_log_path, arguments)
     if step_count >= arguments.max_steps:
         raise SystemExit(f"the privacy budget of {arguments.max_steps} steps is spent; see {step_log_path}")
@@ -103,8 +106,8 @@ def train_site(arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    mode = parser.add_mutually_exclusive_group(required=True)
-    mode.add_argument("site_directory", nargs="?", type=Path)
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("site_directory", nargs="?", type=Path, help="default: SWARMLEDGER_URL, which the agent sets")
     mode.add_argument("--write-initial-model", metavar="FILE", help="write the untrained model and exit")
     parser.add_argument("--epsilon", type=float, default=8.0, help="the budget of the whole study (default: 8)")
     parser.add_argument("--delta", type=float, default=1e-5, help="below 1 / the number of scans (default: 1e-5)")

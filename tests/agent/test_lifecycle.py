@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from swarmledger.client.http import ApiConnection, HttpStatusError
-from tests.agent.studies import approve_code, propose_code, wait_for_agent_state
+from tests.agent.studies import approve_code, create_study, get_agent_states, propose_code, wait_for_agent_state
 from tests.support.certificates import Authority
 from tests.support.cluster import run_command, run_json_command, wait_until
 
@@ -97,6 +97,10 @@ def test_crashes_back_off_and_a_completed_trainer_is_not_restarted(create_cluste
     agent.start()
     wait_for_agent_state(peer, "completed")
     assert len(agent.list_runs()) == 5
+    agent.stop()
+    run_json_command("code", "revoke", peer.path)
+    approve_code(peer)
+    agent.start().wait_for_run(6)
     propose_code(peer, code_directory, "missing-program")
     assert wait_for_agent_state(peer, "restarting") == 127
     assert "cannot execute 'missing-program'" in agent.format_logs()
@@ -110,6 +114,23 @@ def test_trainer_that_ignores_the_finish_is_stopped(create_cluster, create_agent
     assert wait_for_agent_state(peer, "finished") == -signal.SIGTERM
     assert len(agent.list_runs()) == 1
     assert not agent.list_live_runs()
+
+
+def test_final_scoring_is_repeated_after_a_crash(create_consortium, create_agent, code_directory):
+    consortium = create_consortium(1)
+    study = create_study(consortium, "trial", code_directory, max_rounds=1)
+    agent = create_agent(consortium[0])
+    (agent.data_path / "crash-scoring").touch()
+    agent.start()
+    assert wait_for_agent_state(study[0], "finished") == 4
+    assert len(agent.list_runs()) == 4
+    assert any("may not have scored" in warning for warning in study[0].get_status()["warnings"])
+    agent.stop()
+    (agent.data_path / "crash-scoring").unlink()
+    agent.start().wait_for_run(5)
+    wait_until(lambda: get_agent_states(study[0]) == {study[0].name: ("finished", 0)}, "the final run")
+    assert len(study[0].request("GET", "/v1/rounds/1/evaluations")["evaluations"]) == 1
+    assert not study[0].get_status()["warnings"]
 
 
 def test_agent_refuses_invalid_settings_at_its_start(create_cluster, create_agent, tmp_path):

@@ -3,8 +3,8 @@
 import pytest
 
 from swarmledger.client.http import HttpStatusError
-from tests.agent.studies import get_agent_states
-from tests.support.cluster import wait_until
+from tests.agent.studies import approve_code, get_agent_states, propose_code
+from tests.support.cluster import run_json_command, wait_until
 
 
 def send_report(peer, state, exit_code=None):
@@ -33,6 +33,32 @@ def test_only_the_first_merge_waits_for_a_queued_site(create_cluster, state):
     send_report(cluster[0], "failed", 1)
     cluster.wait_for_round(1)
     wait_until(lambda: send_report(cluster[0], state)["status"]["committed_round"] > 3, "further rounds")
+
+
+def test_change_does_not_wait_for_the_deadline_if_every_trainer_has_failed(create_cluster):
+    cluster = create_cluster(2, round_interval_seconds=600, close_early=True)
+    cluster[0].wait_for_state("ready")
+    for peer in cluster:
+        status = send_report(peer, "failed", 3)["status"]
+        assert any("keeps crashing" in warning for warning in status["warnings"])
+        wait_until(lambda peer=peer: peer.get_status()["trainer"] == "lost", "the lost trainer")
+    proposal = run_json_command("study", "set", cluster[0].path, "max_rounds=7")
+    cluster.approve_proposal(proposal["proposal_id"], [cluster[1]])
+    cluster.wait_for_round(1)
+    send_report(cluster[0], "waiting", 3)
+    wait_until(lambda: cluster[0].get_status()["trainer"] == "training", "the awaited trainer")
+
+
+def test_revocation_refuses_the_updates_of_any_trainer(create_cluster, code_directory):
+    peer = create_cluster(1, close_early=True)[0]
+    propose_code(peer, code_directory)
+    run_json_command("code", "revoke", peer.path)
+    status = peer.get_status()
+    query = {"base_model_hash": peer.get_entry(0)["model_hash"], "sample_count": 1, "code_hash": status["code"]["hash"]}
+    with pytest.raises(HttpStatusError, match="has revoked the study's code"):
+        peer.put_update(status["committed_round"] + 1, peer.get_model(0), **query)
+    approve_code(peer)
+    peer.put_update(status["committed_round"] + 1, peer.get_model(0), **query)
 
 
 def test_report_can_carry_no_text(create_cluster):

@@ -132,6 +132,7 @@ def test_jobs_train_a_study_through_faults(slurm, create_cluster, create_agent, 
     wait_until(lambda: "squeue has exited" in agent.log_path.read_text(), "the failure of squeue")
     slurm.start_daemon("slurmctld", "-D")
     wait_for_agent_state(peer, "running")
+    Authority(tmp_path / "ca.pem").issue_certificate(peer.path)
     cluster.wait_for_more_rounds(2)
     assert len(agent.list_runs()) == 1
 

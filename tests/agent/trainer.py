@@ -1,7 +1,8 @@
 """The training code of the agent's tests. The site's agent.toml supplies DATA_DIRECTORY, in which it records its runs.
 
 It holds a lock per study, and so does a worker in a session of its own, like those of torchrun. Files in DATA_DIRECTORY
-control it: `crash-NAME` makes it exit with code 3, and `block` makes it wait before its next update.
+control it: `crash-NAME` makes it exit with code 3, `block` makes it wait before its next update, and
+`crash-scoring` makes it exit with code 4 after the finish.
 """
 
 import fcntl
@@ -39,5 +40,7 @@ for task in client.iter_tasks():
         sys.exit()
 if "--ignore-finish" in sys.argv:
     time.sleep(600)
+if (data_directory / "crash-scoring").exists():
+    sys.exit(4)
 model = client.get_model()
 client.submit_evaluation(model.round, {"final": 1})

@@ -12,6 +12,7 @@ import pytest
 from swarmledger import Client
 from swarmledger.client.handover import ChannelPool
 from swarmledger.client.http import ApiConnection
+from swarmledger.client.retry import is_transient
 from swarmledger.errors import SwarmLedgerError
 from tests.support.certificates import Authority
 from tests.support.cluster import create_weights, run_json_command, wait_until
@@ -88,6 +89,25 @@ def test_renewed_certificate_needs_no_restart(peer, authority, tmp_path):
         peer.get_status()
     authority.issue_certificate(peer.path, "peer.example")
     assert peer.get_status()
+
+
+def test_mismatch_is_transient_only_after_a_success_and_until_the_timeout(peer, authority, tmp_path, monkeypatch):
+    environment = create_environment(peer, peer.path / "api.pem")
+    connection = ApiConnection.from_environment(environment)
+
+    def is_failure_transient(connection):
+        with pytest.raises(SwarmLedgerError, match="cannot verify the certificate") as caught:
+            connection.request_json("GET", "/v1/status")
+        return is_transient(caught.value)
+
+    for timeout_seconds in (300, 0):
+        monkeypatch.setattr("swarmledger.client.tls.RENEWAL_TIMEOUT_SECONDS", timeout_seconds)
+        assert connection.request_json("GET", "/v1/status")
+        authority.issue_certificate(tmp_path)
+        (tmp_path / "api.pem").replace(peer.path / "api.pem")
+        assert is_failure_transient(connection) == (timeout_seconds > 0)
+        assert not is_failure_transient(ApiConnection.from_environment(environment))
+        (tmp_path / "api.key").replace(peer.path / "api.key")
 
 
 def test_stalled_handshakes_lock_no_client_out(peer):

@@ -1,4 +1,5 @@
 import hashlib
+import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ import pytest
 from safetensors.numpy import load_file, save
 
 from swarmledger import Client
+from swarmledger.client.http import ApiConnection
 from tests.support.cluster import wait_until
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -16,9 +18,9 @@ EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
 @pytest.fixture
 def run_example(tmp_path):
-    def run(name, *arguments):
+    def run(name, *arguments, **variables):
         command = [sys.executable, EXAMPLES_DIRECTORY / name, *arguments]
-        return subprocess.check_output(command, text=True, timeout=300, cwd=tmp_path)
+        return subprocess.check_output(command, text=True, timeout=300, cwd=tmp_path, env=os.environ | variables)
 
     return run
 
@@ -69,6 +71,10 @@ def test_framework_example(
         assert not cluster[0].has_update(1)
 
     def train_site(peer):
+        if peer is cluster[1]:
+            # As under the agent.
+            url, token_path = ApiConnection.from_site(peer.path).url, str(peer.path / "api.token")
+            return run_example(name, "--output", peer.name, SWARMLEDGER_URL=url, SWARMLEDGER_TOKEN_FILE=token_path)
         return run_example(name, peer.path, "--output", peer.name, *(first_site_options if peer is cluster[0] else []))
 
     with ThreadPoolExecutor(3) as executor:

@@ -19,6 +19,7 @@ from swarmledger.site.directory import Site
 from swarmledger.transport.sockets import is_loopback_name
 
 _TOKEN_NAME_PREFIX = "agent:"
+_CERTIFICATE_NAME = "ca.pem"
 
 
 def grant_access(site: Site, config: AgentConfig, run: Run, is_remote: bool) -> dict[str, str]:
@@ -32,6 +33,14 @@ def grant_access(site: Site, config: AgentConfig, run: Run, is_remote: bool) -> 
     else:
         variables |= _share_certificate(root, run, is_remote)
     return variables
+
+
+def update_certificate_copy(root_path: Path, run: Run) -> None:
+    """Pass a renewed certificate on to a run that has a copy of it."""
+    if (path := run.path / _CERTIFICATE_NAME).exists() and (tls_paths := Site(root_path).resolve_tls_paths()):
+        content = _encode_certificates(tls_paths[0])
+        if content != path.read_bytes():
+            write_file(path, content, overwrite=True)
 
 
 def check_access_config(root: Site, config: AgentConfig) -> None:
@@ -69,12 +78,16 @@ def _list_certified_hosts(certificate_path: Path) -> list[str]:
     return []
 
 
+def _encode_certificates(path: Path) -> bytes:
+    return "\n".join(read_certificates(path)).encode()
+
+
 def _share_certificate(root: Site, run: Run, is_remote: bool) -> dict[str, str]:
     """Another machine gets a copy without the key, which the same file may hold."""
     if (tls_paths := root.resolve_tls_paths()) is None:
         return {}
     path = tls_paths[0]
     if is_remote:
-        write_file(run.path / "ca.pem", "\n".join(read_certificates(path)).encode())
-        path = run.path / "ca.pem"
+        write_file(run.path / _CERTIFICATE_NAME, _encode_certificates(path))
+        path = run.path / _CERTIFICATE_NAME
     return {CA_FILE_VARIABLE: str(path)}

@@ -8,6 +8,11 @@ ENDED_STATES = frozenset({"finished", "removed", "forked", "deleted"})
 CURRENT_STATES = ENDED_STATES | {"ready", "paused"}
 
 
+def can_start_trainer(status: Mapping[str, Any]) -> bool:
+    """After the finish, a site that has contributed still scores the final model."""
+    return status["state"] not in ENDED_STATES or (status["state"] == "finished" and bool(status["last_merged_round"]))
+
+
 def find_prohibition(status: Mapping[str, Any], code_hash: str) -> str | None:
     """Return why the code with `code_hash` must stop at once, if it must. The finish permits a last evaluation."""
     code = status["code"]

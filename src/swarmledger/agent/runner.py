@@ -1,7 +1,7 @@
 """The process of one run: it unpacks the code, starts the trainer, stops it, and records its exit code.
 
 It has only the trainer's token, and needs no agent. So a revocation, a change of the code or the finish also stops the
-trainer while the agent is down, and a job that leaves a queue after one of them runs nothing.
+trainer while the agent is down, and a job that leaves a queue after one of the first two runs nothing.
 """
 
 import contextlib
@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from swarmledger.agent.permission import ENDED_STATES, find_prohibition
+from swarmledger.agent.permission import can_start_trainer, find_prohibition
 from swarmledger.agent.runs import KILL_TIMEOUT_SECONDS, RUN_VARIABLE, Run, RunResult, RunSpecification
 from swarmledger.client.http import ApiConnection
 from swarmledger.client.retry import is_transient
@@ -29,6 +29,7 @@ _STATUS_POLL_SECONDS = 1.0
 _CONNECT_TIMEOUT_SECONDS = 60.0
 _MIN_FINISH_TIMEOUT_SECONDS = 30.0
 _NOT_EXECUTABLE_EXIT_CODE = 127
+_FINISH_TIMEOUT_REASON = "its time to score the final model is over"
 
 
 class Runner:
@@ -50,10 +51,11 @@ class Runner:
             time.sleep(_POLL_SECONDS)
         if reason := self._find_stop_reason():
             logger.info("the trainer is not started: %s", reason)
-            return RunResult(self._code_hash, None, is_interrupted=True)
+            return RunResult(self._code_hash, None)
         exit_code = self._execute_command()
         logger.info("the trainer has exited with code %d", exit_code)
-        return RunResult(self._code_hash, exit_code, is_interrupted=self._stop_reason is not None)
+        is_final = (exit_code == 0 and self._stop_reason is None) or self._stop_reason == _FINISH_TIMEOUT_REASON
+        return RunResult(self._code_hash, exit_code, is_final, self._specification.revoked_at)
 
     def _execute_command(self) -> int:
         command = self._specification.command
@@ -113,13 +115,13 @@ class Runner:
                 if not self._is_unpacked and time.monotonic() > connect_deadline:
                     return f"{error}; if the peer is running, check url in agent.toml"
             time.sleep(_STATUS_POLL_SECONDS)
-        return "the study has finished"
+        return _FINISH_TIMEOUT_REASON
 
     def _unpack_code(self, connection: ApiConnection, status: dict[str, Any]) -> str | None:
         """Return why the trainer will not start, if it will not. `status` has no prohibition."""
         if self._is_unpacked:
             return None
-        if status["state"] in ENDED_STATES:
+        if not can_start_trainer(status):
             return "the study has finished"
         if status["code"] is not None and status["code"]["hash"] == self._code_hash:
             unpack_study_code(connection, self._specification.code, self._run.code_path)

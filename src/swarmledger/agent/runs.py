@@ -6,6 +6,7 @@ The other files stay, because the trainer may have written its results into its 
 """
 
 import contextlib
+import datetime
 import os
 import secrets
 from pathlib import Path
@@ -32,14 +33,18 @@ class RunSpecification(msgspec.Struct, frozen=True):
     """The `code` of the study's status."""
     command: list[str]
     environment: dict[str, str]
+    revoked_at: datetime.datetime | None
+    """The code's last revocation before the start."""
 
 
 class RunResult(msgspec.Struct, frozen=True):
     code_hash: str
     exit_code: int | None
     """The negated number of a fatal signal, or None if the trainer never started or its runner was killed."""
-    is_interrupted: bool
-    """Whether anything but the trainer itself ended the run."""
+    is_final: bool = False
+    """Whether the trainer has exited with code 0 by itself, or has used up its time after the finish."""
+    revoked_at: datetime.datetime | None = None
+    """That of the run's specification."""
 
 
 class Run:

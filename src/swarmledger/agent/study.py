@@ -1,15 +1,16 @@
 """One study's trainer at this site: its run, its failures, and the state that the other members see."""
 
+import datetime
 import logging
 import math
 import time
 from pathlib import Path
 from typing import Any
 
-from swarmledger.agent.access import grant_access, revoke_access
+from swarmledger.agent.access import grant_access, revoke_access, update_certificate_copy
 from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.launchers import Launcher
-from swarmledger.agent.permission import CURRENT_STATES, ENDED_STATES, find_prohibition
+from swarmledger.agent.permission import CURRENT_STATES, ENDED_STATES, can_start_trainer, find_prohibition
 from swarmledger.agent.runs import KILL_TIMEOUT_SECONDS, RunResult, RunSpecification, create_run, find_newest_run
 from swarmledger.agent.slots import SlotRequest
 from swarmledger.client.http import ApiConnection
@@ -48,6 +49,8 @@ class StudyTrainer:
         self._status: dict[str, Any] | None = None
         """The newest one with a current ledger."""
         self._is_status_fresh = False
+        self._revoked_at: datetime.datetime | None = None
+        """The last revocation of the code in `_status`."""
         self._viable_at = time.monotonic() if self.specification else -math.inf
         self._failure_count = 0
         self._restart_at = self._cancelled_at = -math.inf
@@ -62,6 +65,16 @@ class StudyTrainer:
     def _has_ended(self) -> bool:
         return (self.listed_state or (self._status or {}).get("state")) in ENDED_STATES
 
+    @property
+    def _may_need_final_run(self) -> bool:
+        """Whether the last run has ended without scoring the final model. Without a status, that is possible."""
+        if self._run is None or self.specification or (self._result and self._result.is_final):
+            return False
+        if self.listed_state not in (None, "finished") or self._failure_count > _MAX_SLOT_HOLDING_FAILURES:
+            return False
+        status = self._status
+        return status is None or (can_start_trainer(status) and bool(status["code"] and status["code"]["is_approved"]))
+
     def create_slot_request(self) -> SlotRequest | None:
         if self._status is None or self._find_idle_state() not in ("waiting", "restarting"):
             return None
@@ -71,7 +84,8 @@ class StudyTrainer:
     def exchange_status(self, is_exiting: bool = False) -> None:
         """Send the report, and read the study's status."""
         report, self._is_status_fresh = self._create_report(is_exiting), False
-        if self.listed_state in ENDED_STATES and not self.specification and self._sent_report in (None, report):
+        is_idle = not (self.specification or self._may_need_final_run)
+        if self.listed_state in ENDED_STATES and is_idle and self._sent_report in (None, report):
             return
         try:
             connection = ApiConnection.from_site(self._site_path)
@@ -86,6 +100,8 @@ class StudyTrainer:
             self.stop_run(reason)
         if status["state"] in CURRENT_STATES:
             self._record_status(status)
+        if self._run and self.specification:
+            update_certificate_copy(self._root.path, self._run)
 
     def handle_outage(self) -> None:
         """Call while the site's peer is unreachable. `code revoke` needs no running peer."""
@@ -97,9 +113,9 @@ class StudyTrainer:
                 self.stop_run("this site has revoked the code")
 
     def apply_assignment(self, has_slot: bool) -> None:
-        """A trainer that has started ends by itself after the finish. One without a status yet is left alone."""
+        """A trainer ends by itself after the finish. One without a status yet is left alone."""
         if self._has_ended:
-            if self._run is not None and not self._run.has_started:
+            if self._run and not self._run.has_started and self._status and not can_start_trainer(self._status):
                 self.stop_run("the study has ended")
         elif has_slot or self._status is None:
             self._assigned_at = time.monotonic()
@@ -121,7 +137,7 @@ class StudyTrainer:
                 CODE_HASH_VARIABLE: code["hash"],
             }
             command = [*(options.command_prefix or ()), *code["command"]]
-            specification = RunSpecification(launcher_name, slot_index, code, command, environment)
+            specification = RunSpecification(launcher_name, slot_index, code, command, environment, self._revoked_at)
             run.write_specification(specification)
         except (SwarmLedgerError, OSError):
             self._failure_count += 1
@@ -158,7 +174,7 @@ class StudyTrainer:
         self._revoke_access()
         run.remove_specification()
         self.specification = None
-        self._result = run.read_result() or RunResult(specification.code["hash"], None, is_interrupted=True)
+        self._result = run.read_result() or RunResult(specification.code["hash"], None)
         exit_code = "unknown" if self._result.exit_code is None else self._result.exit_code
         if not was_stopped:
             self._restart_at = time.monotonic() + self._compute_restart_delay()
@@ -174,27 +190,27 @@ class StudyTrainer:
         revoke_access(self._root.path, None if self._site_path == self._root.path else self.name)
 
     def _record_status(self, status: dict[str, Any]) -> None:
-        """A merged update, other code or a revocation resets the failures. The last two also undo a completion."""
-        previous, self._status, self._is_status_fresh = self._status or status, status, True
-        code, result = status["code"], self._result
+        """A merged update, the finish, other code or a revocation resets the failures."""
+        previous, code, approvals = self._status or status, status["code"], ApprovalStore(self._root)
+        self._revoked_at = approvals.read_revocation_time(parse_description(code)) if code else None
+        self._status, self._is_status_fresh = status, True
         is_runnable = code is not None and code["is_approved"] and code["hash"] == (previous["code"] or {}).get("hash")
-        if not is_runnable or status["last_merged_round"] != previous["last_merged_round"]:
+        has_just_finished = status["state"] == "finished" != previous["state"]
+        if not is_runnable or has_just_finished or status["last_merged_round"] != previous["last_merged_round"]:
             self._failure_count, self._restart_at = 0, min(self._restart_at, time.monotonic() + 1)
-        if not is_runnable and self._run and result and not (result.is_interrupted or self.specification):
-            self._result = RunResult(result.code_hash, result.exit_code, is_interrupted=True)
-            self._run.write_result(self._result)
 
     def _find_idle_state(self) -> str | None:
         """Return the state that the study has without a run, or None if it has no code or no status yet."""
         if self._status is None or (code := self._status["code"]) is None:
             return None
-        if self._has_ended:
+        if self._has_ended and not self._may_need_final_run:
             return "finished"
         if not code["is_approved"]:
             return "unapproved"
         if self.specification is None:
             # A script that handles SIGTERM may exit with code 0. The peer then reports its trainer as lost.
-            if self._result == RunResult(code["hash"], 0, is_interrupted=False) and self._status["trainer"] != "lost":
+            completion = RunResult(code["hash"], 0, is_final=True, revoked_at=self._revoked_at)
+            if self._result == completion and self._status["trainer"] != "lost":
                 return "completed"
             if not code["is_stored"]:
                 return "downloading"

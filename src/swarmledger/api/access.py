@@ -61,8 +61,8 @@ def create_access_check(public_handlers: Container[object], full_handlers: Conta
         if role is None and not (is_public and get_token(request) is None):
             raise RequestError(
                 "unauthorized",
-                "the token is missing, wrong or revoked; expected the header 'Authorization: Bearer <content of "
-                "api.token>'",
+                "the token is missing, wrong or revoked; expected the header 'Authorization: Bearer TOKEN', and "
+                "`swarmledger token create` issues a trainer's TOKEN",
             )
         # Without a resource, the handler answers 404 or 405.
         is_closed_to_trainer = route.resource and (route.method, route.resource.canonical) not in TRAINER_ROUTES

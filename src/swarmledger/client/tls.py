@@ -1,9 +1,11 @@
 """How a client verifies a peer's API over HTTPS. The files are read for each connection, so they can be renewed."""
 
 import functools
+import math
 import re
 import socket
 import ssl
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,18 +13,33 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import read_text
 
 CA_FILE_VARIABLE = "SWARMLEDGER_CA_FILE"
+RENEWAL_TIMEOUT_SECONDS = 300.0
 _MAX_FILE_BYTES = 16 * 1024 * 1024
 _CERTIFICATE_PATTERN = re.compile(f"{ssl.PEM_HEADER}[A-Za-z0-9+/=\\s]+{ssl.PEM_FOOTER}")
 # What OpenSSL reports for a plaintext response, before and from release 3.2.
 _PLAINTEXT_REASONS = "WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"
 
 
-class TrustedAuthorities(NamedTuple):
+class TrustedAuthorities:
     """Accepts a certificate for the URL's host that is in `path` or issued by one in it. None means the system's."""
 
-    path: Path | None
+    def __init__(self, path: Path | None) -> None:
+        self.path = path
+        self._retry_deadline = -math.inf
 
     def start_tls(self, stream: socket.socket, host: str) -> ssl.SSLSocket:
+        """After a success, a failure is transient for `RENEWAL_TIMEOUT_SECONDS`, because a renewal is not atomic."""
+        try:
+            tls_stream = self._verify_peer(stream, host)
+        except SwarmLedgerError as error:
+            self._retry_deadline = min(self._retry_deadline, time.monotonic() + RENEWAL_TIMEOUT_SECONDS)
+            if time.monotonic() < self._retry_deadline:
+                raise ConnectionError(str(error)) from error
+            raise
+        self._retry_deadline = math.inf
+        return tls_stream
+
+    def _verify_peer(self, stream: socket.socket, host: str) -> ssl.SSLSocket:
         try:
             context = _create_verifying_context(self.path and "\n".join(read_certificates(self.path)))
         except ssl.SSLError as error:

@@ -47,8 +47,13 @@ def create_generator(*keys: object) -> np.random.Generator:
     return np.random.default_rng(int.from_bytes(hashlib.sha256(repr(keys).encode()).digest()))
 
 
-def get_site_name(site_directory: Path) -> str:
+def get_site_name(site_directory: Path | None) -> str:
     """Return the name that selects a site's synthetic data. A consortium's study is in SITE/studies/NAME."""
+    if site_directory is None:
+        from swarmledger.client.client import Client
+
+        with Client() as client:
+            return str(client.get_status()["name"])
     path = site_directory.resolve()
     return path.parents[1].name if path.parent.name == "studies" else path.name
 

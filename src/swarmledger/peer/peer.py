@@ -475,6 +475,8 @@ class Peer:
 
     def find_unmet_requirement(self) -> str | None:
         """Return why this site takes no update from its trainer in the open round, or None if it does."""
+        if (code := self.history.state.settings.code) and self.code_approvals.get(code) == "revoked":
+            return "this site has revoked the study's code; `swarmledger code approve` permits it again"
         if self.config.require_secure_aggregation is None and self.consent.is_missing(self.key):
             return (
                 "the study has turned secure_aggregation off without this site's approval; to send unmasked updates, "

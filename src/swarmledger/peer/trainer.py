@@ -6,6 +6,7 @@ A *lease* is a connection that a trainer keeps open, and that the kernel closes 
 |---|---|
 | The site has declared the end of its training, and has not trained since | ENDED |
 | A lease is open, however long the trainer takes | TRAINING |
+| The site's agent reports that the trainer keeps crashing | LOST |
 | The site is a founder whose trainer has yet to start | TRAINING |
 | The last lease has closed, or the site has missed `MISSED_MERGE_COUNT` merges without a sign of training | LOST |
 | Otherwise | TRAINING |
@@ -65,9 +66,14 @@ class TrainerTracker:
             return TrainerState.ENDED
         is_idle = self._history.state.round + 1 - self._active_round >= tuning.MISSED_MERGE_COUNT
         is_awaited = self._is_founder and self._history.is_complete and not self.has_started
-        if not self._leases and (self._is_lease_lost or (is_idle and self.has_missed_merges and not is_awaited)):
+        is_lost = self._is_lease_lost or self._is_crashing
+        if not self._leases and (is_lost or (is_idle and self.has_missed_merges and not is_awaited)):
             return TrainerState.LOST
         return TrainerState.TRAINING
+
+    @property
+    def _is_crashing(self) -> bool:
+        return self._agent_report is not None and self._agent_report.state is AgentState.FAILED
 
     @property
     def has_started(self) -> bool:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from swarmledger.api.warnings import exclusions, ledger, liveness, members, models, no_merge, scores, site, training
 from swarmledger.api.warnings.alert import Alert
-from swarmledger.api.warnings.code import check_files
+from swarmledger.api.warnings.code import check_agents, check_files
 from swarmledger.api.warnings.mismatches import check_mismatches
 from swarmledger.peer.agents import is_study_queued
 from swarmledger.peer.view import PeerView
@@ -32,6 +32,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
             *members.check_stalled_disks(view),
             *models.check_replicas(view),
             *check_files(view),
+            *check_agents(view),
             *exclusions.check_unmerged_founders(view),
             *training.check_withheld_tensors(view.state),
             *training.check_index_conflict(view.history),
@@ -55,6 +56,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
         *training.check_step_counts(view.history),
         *members.check_best_metric(view),
         *site.check_admission(view),
+        *check_agents(view),
         *(alert for alert in site.check_trainer(view) if not is_queued or alert.code != "trainer_stopped"),
         *site.check_disk(view),
         *site.check_link_rate(view),

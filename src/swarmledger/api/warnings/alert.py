@@ -25,6 +25,7 @@ AlertCode = Literal[
     "not_approved",
     "members_unknown",
     "trainer_stopped",
+    "trainer_failed",
     "never_merged",
     "requirement_unmet",
     "disk_stalled",

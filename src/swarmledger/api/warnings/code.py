@@ -1,9 +1,12 @@
-"""The warnings about shared files, such as the archives of the study's code."""
+"""The warnings about the study's code: its archives, and the trainers that the agents run."""
 
 from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.peer.agents import list_member_statuses
 from swarmledger.peer.view import PeerView
+from swarmledger.protocol.agent_report import AgentState
+from swarmledger.text import format_list
 
 
 def check_files(view: PeerView) -> Iterator[Alert]:
@@ -27,6 +30,26 @@ def check_files(view: PeerView) -> Iterator[Alert]:
                 "disk space",
                 [name],
             )
+
+
+def check_agents(view: PeerView) -> Iterator[Alert]:
+    """After the finish, only the site itself is warned."""
+    report = view.status.agent
+    if not view.state.is_finished:
+        reports = {view.get_name(key): status.agent for key, status in list_member_statuses(view).items()}
+        if names := [name for name, item in reports.items() if item and item.state is AgentState.FAILED]:
+            yield Alert(
+                "trainer_failed",
+                f"the trainer keeps crashing at {format_list(names)}; read trainer.log in the agent's work_directory "
+                "there, and correct agent.toml, or the code with `swarmledger code propose`",
+                names,
+            )
+    elif report and report.state is AgentState.FINISHED and report.exit_code:
+        yield Alert(
+            "trainer_failed",
+            f"the last trainer of {view.name} has ended with exit code {report.exit_code}, so it may not have scored "
+            "the final model; read trainer.log in the agent's work_directory",
+        )
 
 
 def _is_under_replicated(view: PeerView, copy_count: int) -> bool:
