@@ -38,6 +38,15 @@ The runner, not the agent, downloads the code and watches the approval. Otherwis
 
 Exit code 0 counts as completed unless the peer reports the trainer as lost. Scripts that handle SIGTERM also exit with 0, and the lease tells them apart.
 
+## Faults that the first version missed
+
+| Fault | Chosen | Rejected, and why |
+|---|---|---|
+| A crash during the final scoring lost the score. | A site that has contributed starts its trainer until one run exits with 0 or uses up its time, at most four times per agent. | Asking the peer for the score: a script need not report one. |
+| A renewal in two writes ended the trainer, which verifies with the live certificate. | After a success, a failed verification is transient for 300 s. The agent renews a Slurm job's copy. | Always transient: a wrong CA file would hang a trainer forever. |
+| Code that crashes before it connects kept its fix waiting for the deadline. | `failed` counts as a lost trainer, and with `close_early` a round without any trainer or update commits approved changes at once. | The same for `unapproved`: the others could use up `max_rounds` during a site's review. |
+| A stopped agent missed a revocation, which restarts a completed trainer. | A run records the time of the code's last revocation. | The time of the approval: approving the same code for another study would restart it. |
+
 ## Tests
 
 None of the rejected options was built. The tests use Slurm 22.05 with one node, so a shared file system and a job on another machine are untested.

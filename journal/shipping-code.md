@@ -19,7 +19,9 @@ None of the rejected options was built.
 | Format | Uncompressed PAX tar, sorted, with only paths, contents and executable bits | gzip and zip: their bytes depend on the zlib build. |
 | Unpacking | One parser returns the files, and the listing, the difference and the unpacking use its result. | `tarfile.extractall` with a filter: it permits links inside the directory, and duplicate paths could differ from the reviewed ones. |
 
-`code approve` without `--hash` could approve code that replaced the reviewed one a moment before. So `code show` records what it has shown, and `code approve` refuses another version.
+`code approve` without `--hash` could approve code that replaced the reviewed one a moment before. So `code show` records what it has shown, and `code approve` refuses another version. At first only unapproved code was recorded, and each decision deleted the record, so `code revoke` and `code approve` accepted a replacement between them. Now every review and approval is recorded, and nothing deletes it.
+
+A revocation also makes the peer refuse updates, because no agent stops a trainer that a person has started.
 
 ## Shared files
 
@@ -52,5 +54,6 @@ Files of gigabytes still need three things. The disk forecast and a consortium's
 
 ## Wrong guesses
 
-- `pathspec.GitIgnoreSpec` seemed to give Git's result when each entry of a directory walk is checked. A seeded comparison with `git ls-files` differed in 27 of 40 trees. The library applies a directory's pattern to everything below it, so `!*/` or `!/src` included files that Git ignores, which would have shipped data. Each pattern and path now ends with a marker, and 60 of 60 trees agree.
+- `pathspec.GitIgnoreSpec` seemed to give Git's result when each entry of a directory walk is checked. A seeded comparison with `git ls-files` differed in 27 of 40 trees. The library applies a directory's pattern to everything below it, so `!*/` or `!/src` included files that Git ignores, which would have shipped data. A marker at the end of each pattern and path made 60 of 60 trees agree, but the library also lacks POSIX classes, so `[[:digit:]]*.csv` shipped data. `code/ignore_rules.py` replaces it: a pattern is evaluated as in Git, or is an error. Forty seeds of 100 random patterns each agreed with Git or were refused. Calling Git was rejected, because a site need not have it.
+- A key file seemed to start with `-----BEGIN`, but `openssl pkcs12` writes a preamble. Any file with a PEM key anywhere, or that parses as a DER key, is now left out.
 - `tarfile` ends silently at a damaged header after the first, so the parser requires that only zeros follow the last file.
