@@ -211,10 +211,11 @@ class UpdateCollector:
         """Let a round without a list commit its changes, or commit in any case if it only excluded too many updates."""
         has_enough_updates = self._can_merge(len(self.mergeable) + len(self.outliers))
         is_final = is_closed or is_complete or not self._can_merge(len(self.mergeable) + len(self._table.expected))
+        is_idle = is_complete and not (self._table.announced or self._table.submitting or self._table.recovering)
         if self._table.rekeying and self._state.is_training and is_final:
             # Only the next entry lets those members submit again.
             self._draft.propose_base_model(is_required=True)
-        elif self._state.configuration.is_paused or is_closed or (has_enough_updates and is_complete):
+        elif self._state.configuration.is_paused or is_closed or is_idle or (has_enough_updates and is_complete):
             # Updates that are enough in number, but form no list, wait for the sites that are training.
             # Repeated updates do not wait, because their sites reweight them in the next round.
             is_repeated = any(item.reason == ExclusionReason.REPEATED_UPDATE for item in self.selection.shortfalls)
