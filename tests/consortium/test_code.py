@@ -136,7 +136,7 @@ def test_replaced_code_trains_from_a_round_boundary_on(create_cluster, start_tra
     cluster.wait_for_more_rounds(1)
     wait_until(lambda: cluster[0].get_status()["last_merged_round"], "a merge with the first code")
     run_command("code", "approve", cluster[1].path)
-    for verb in ("approve", "show", "revoke"):
+    for verb in ("approve", "show"):
         run_command("code", verb, cluster[2].path)
 
     write_code(source, sample_count=20)
@@ -148,6 +148,8 @@ def test_replaced_code_trains_from_a_round_boundary_on(create_cluster, start_tra
     assert run_json_command("code", "propose", cluster[1].path, source)["proposal_id"] == second["proposal_id"]
     for trainer in trainers:
         assert f"the study's is {second['code_hash']}".encode() in trainer.communicate(timeout=60)[1]
+    assert "review it again" in get_error("code", "approve", cluster[2].path)
+    run_command("code", "revoke", cluster[2].path, "--hash", first["code_hash"])
     assert "review it again" in get_error("code", "approve", cluster[2].path)
     assert not get_code(cluster[2])["is_approved"]
 
