@@ -22,7 +22,7 @@ _APPENDED_LINES = (
     ("ledger/entry.py", "Entry", 'leader_release: str = ""'),
     ("ledger/entry.py", "ExclusionReason", "NOT_CONNECTED = 200"),
     ("ledger/settings.py", "StudySettings", "has_next_feature: bool = False"),
-    ("protocol/messages.py", "Status", 'host_name: str = "localhost"'),
+    ("protocol/reports.py", "Status", 'host_name: str = "localhost"'),
 )
 _REPLACEMENTS = (
     (

@@ -19,7 +19,7 @@ from unittest import mock
 
 from swarmledger.cli.main import main
 from swarmledger.peer.data_path import DataPath
-from swarmledger.protocol.messages import ChunkReply, ModelChunkRequest, RoundChunkRequest
+from swarmledger.protocol.requests import ChunkReply, ModelChunkRequest, RoundChunkRequest
 from swarmledger.replica.entry_builder import EntryBuilder
 from swarmledger.storage.models import StoredModel
 from swarmledger.transfer.assembly import ModelAssembly

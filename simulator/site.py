@@ -15,7 +15,8 @@ from simulator.runtime import Hardware, SimulatedRuntime
 from swarmledger.errors import RestartRequiredError
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
-from swarmledger.peer.peer import Peer, PeerConfig
+from swarmledger.peer.config import PeerConfig
+from swarmledger.peer.peer import Peer
 from swarmledger.storage.data_directory import initialize_data_directory
 from swarmledger.storage.database import CorruptDatabaseError
 from swarmledger.storage.vote_witness import WitnessDirectory

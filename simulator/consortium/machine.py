@@ -30,7 +30,8 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import write_file
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
-from swarmledger.peer.peer import Peer, PeerConfig
+from swarmledger.peer.config import PeerConfig
+from swarmledger.peer.peer import Peer
 from swarmledger.runtime.tasks import run_until_first
 from swarmledger.site import creation, founding, studies
 from swarmledger.site.config import SiteConfig

@@ -29,7 +29,7 @@ from swarmledger.api.supervisor import StudySupervisor
 from swarmledger.ledger.settings import parse_settings
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.peer.view import get_peer_state
-from swarmledger.protocol.messages import DraftRequest
+from swarmledger.protocol.requests import DraftRequest
 from swarmledger.site.founding import create_consortium_genesis
 from swarmledger.transport.rpc import RpcError
 

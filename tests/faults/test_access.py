@@ -5,7 +5,7 @@ import contextlib
 import types
 
 from swarmledger.ledger.signing import Signer
-from swarmledger.protocol.messages import (
+from swarmledger.protocol.requests import (
     ChunkReply,
     EntriesReply,
     EntriesRequest,

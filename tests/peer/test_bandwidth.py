@@ -3,7 +3,7 @@ import itertools
 
 import pytest
 
-from swarmledger.protocol.messages import ProbeRequest
+from swarmledger.protocol.requests import ProbeRequest
 from swarmledger.round.upload import Upload
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transfer.probe import LinkProbe

@@ -7,7 +7,7 @@ import pytest
 from swarmledger import Client
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.members import split_address
-from swarmledger.peer.peer import PeerConfig
+from swarmledger.peer.config import PeerConfig
 from swarmledger.site.config import parse_config
 from swarmledger.site.directory import Site
 from tests.ledger.builders import Study

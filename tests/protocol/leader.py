@@ -6,7 +6,7 @@ from swarmledger.ledger.entry import compute_merge_id
 from swarmledger.planning.list_policy import PlainListPolicy
 from swarmledger.planning.planner import Planner
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import MergeProgress, TrainerState, compute_plan_id
+from swarmledger.protocol.reports import MergeProgress, TrainerState, compute_plan_id
 from tests.ledger.builders import Study
 
 UPDATE_BYTES = 800_000_000

@@ -7,8 +7,9 @@ from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import validate_records
 from swarmledger.ledger.validation import validate_decision, validate_entry
-from swarmledger.protocol.messages import AcceptedValue, AcceptedValueRequest, DataProgress, DataStatus
 from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.protocol.reports import DataProgress, DataStatus
+from swarmledger.protocol.requests import AcceptedValue, AcceptedValueRequest
 from swarmledger.replica.actions import Call, Environment, Send, ValidateRecords, ValidateValue, Write
 from swarmledger.replica.replica import Replica
 from swarmledger.storage.models import create_layout

@@ -6,7 +6,7 @@ import pytest
 
 from swarmledger.ledger.narrow_updates import compute_variance_ratio
 from swarmledger.planning.code_widths import PLANNED_VARIANCE_RATIO, allocate_code_bits
-from swarmledger.protocol.messages import UploadProfile
+from swarmledger.protocol.reports import UploadProfile
 
 
 def create_upload(seconds, lead_seconds=0.0, bytes_per_code_bit=1000):

@@ -10,8 +10,9 @@ from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.members import MemberSet
 from swarmledger.planning.masked_list_policy import MaskedListPolicy
 from swarmledger.planning.owners import Owners
-from swarmledger.protocol.messages import Directive, MergeProgress, MergeResult, ModelId, compute_plan_id
+from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.pings import LinkActivity
+from swarmledger.protocol.reports import MergeProgress, MergeResult, ModelId, compute_plan_id
 from tests.ledger.builders import create_member
 from tests.protocol.leader import UPDATE_BYTES, Leader
 

@@ -18,7 +18,7 @@ from swarmledger.ledger.signing import Signer
 from swarmledger.masking.secret_sharing import combine_shares
 from swarmledger.masking.seeds import Keyring, Mask
 from swarmledger.merge.ring.lanes import LANE_BYTES
-from swarmledger.protocol.messages import REQUEST_DECODER, ChunkReply, RoundChunkRequest, SharesRequest
+from swarmledger.protocol.requests import REQUEST_DECODER, ChunkReply, RoundChunkRequest, SharesRequest
 from swarmledger.round.secure.masks import apply_masks
 from swarmledger.round.secure.update import MaskedUpdate, StagedSubmission, UpdatePublisher
 from swarmledger.transfer.chunks import unpack_chunks

@@ -5,7 +5,7 @@ import pytest
 from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
 from swarmledger.peer.approvals import propose_change, withdraw_approval
-from swarmledger.protocol.messages import EntriesRequest
+from swarmledger.protocol.requests import EntriesRequest
 from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import (
     assert_scenario_passes,

@@ -7,7 +7,7 @@ import pytest
 from simulator.disk import SimulatedDisk
 from simulator.network import SimulatedConnection, SimulatedNetwork
 from swarmledger.archive.model_store import ModelStore
-from swarmledger.protocol.messages import (
+from swarmledger.protocol.requests import (
     CheckpointRequest,
     EntriesRequest,
     LatestRoundRequest,

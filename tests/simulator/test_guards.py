@@ -6,7 +6,7 @@ import pytest
 
 from simulator.deleted_guards import DELETED_GUARDS
 from simulator.loop import Violation
-from swarmledger.protocol.messages import ModelChunkRequest, RoundChunkRequest
+from swarmledger.protocol.requests import ModelChunkRequest, RoundChunkRequest
 from swarmledger.replica.actions import Write
 from swarmledger.round.reduce import PlainReducer
 from swarmledger.storage.models import ChunkFile

@@ -11,7 +11,8 @@ from simulator.runner import run_simulations
 from simulator.simulation import run_scenario
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.stepper import Stepper
-from swarmledger.protocol.messages import Heartbeat, TrainerState
+from swarmledger.protocol.messages import Heartbeat
+from swarmledger.protocol.reports import TrainerState
 from tests.simulator.scenarios import wait_until
 
 SEED_WITH_FORCED_TICKS = 1

@@ -9,7 +9,7 @@ from simulator.operators import apply_change
 from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import SetLifecycle
 from swarmledger.peer.queries import get_latest_round
-from swarmledger.protocol.messages import LatestRoundRequest, RoundReportRequest
+from swarmledger.protocol.requests import LatestRoundRequest, RoundReportRequest
 from swarmledger.replica import voter
 from swarmledger.transport.rpc import Rpc
 from tests.simulator.scenarios import (

@@ -6,7 +6,7 @@ import pytest
 
 from swarmledger import tuning
 from swarmledger.merge.manifest import hash_chunk
-from swarmledger.protocol.messages import ModelChunkRequest, ModelManifestRequest
+from swarmledger.protocol.requests import ModelChunkRequest, ModelManifestRequest
 from swarmledger.transfer.client import DataClient
 from tests.simulator.scenarios import assert_scenario_passes, wait_until
 from tests.simulator.test_catch_up import has_newest_model, intercept_requests, stop_for_rounds

@@ -17,7 +17,7 @@ from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember
 from swarmledger.peer import approvals
 from swarmledger.peer.commands import CommandSubmitter
 from swarmledger.peer.view import create_view, get_peer_state
-from swarmledger.protocol.messages import EntriesRequest
+from swarmledger.protocol.requests import EntriesRequest
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     isolate_site,

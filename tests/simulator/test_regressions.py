@@ -15,7 +15,7 @@ from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.governance import RemoveMember
 from swarmledger.peer.approvals import confirm_disk
 from swarmledger.peer.view import get_peer_state
-from swarmledger.protocol.messages import RoundReportRequest
+from swarmledger.protocol.requests import RoundReportRequest
 from swarmledger.storage.models import CorruptModelError, get_model_name
 from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import (

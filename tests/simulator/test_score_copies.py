@@ -13,7 +13,7 @@ from swarmledger.ledger.governance import SetLifecycle
 from swarmledger.peer.approvals import confirm_disk
 from swarmledger.peer.evaluations import create_scoreboard, submit_evaluation
 from swarmledger.peer.view import create_view, get_peer_state
-from swarmledger.protocol.messages import EntriesRequest
+from swarmledger.protocol.requests import EntriesRequest
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_catch_up import intercept_requests
 from tests.simulator.test_evaluations import count_score_holders, report_score

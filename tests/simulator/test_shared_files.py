@@ -13,7 +13,7 @@ from swarmledger.ledger.governance import AddMember, RemoveMember, SetSettings
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.approvals import propose_change, withdraw_approval
 from swarmledger.peer.file_copies import wait_for_copies
-from swarmledger.protocol.messages import FileChunkRequest, FileManifestRequest
+from swarmledger.protocol.requests import FileChunkRequest, FileManifestRequest
 from swarmledger.storage.shared_files import get_file_name, store_content
 from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_full_round, wait_for_more_rounds, wait_until

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from swarmledger import tuning
-from swarmledger.protocol.messages import EntriesRequest
+from swarmledger.protocol.requests import EntriesRequest
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from swarmledger.protocol.messages import ModelChunkRequest
+from swarmledger.protocol.requests import ModelChunkRequest
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
 from tests.simulator.test_catch_up import intercept_requests
 from tests.simulator.test_proposal_requests import start_joiner

@@ -11,7 +11,8 @@ from swarmledger.ledger.governance import Proposal, SetSettings
 from swarmledger.ledger.members import split_address
 from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Signer
-from swarmledger.protocol.messages import MESSAGE_DECODER, ChunkReply, EntriesReply, Heartbeat, ModelChunkRequest
+from swarmledger.protocol.messages import MESSAGE_DECODER, Heartbeat
+from swarmledger.protocol.requests import ChunkReply, EntriesReply, ModelChunkRequest
 from swarmledger.site.directory import Site
 from swarmledger.transport.links import Links
 from swarmledger.transport.router import Router

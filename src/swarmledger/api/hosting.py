@@ -17,7 +17,8 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.signing import Signer
-from swarmledger.peer.peer import Peer, PeerConfig
+from swarmledger.peer.config import PeerConfig
+from swarmledger.peer.peer import Peer
 from swarmledger.runtime.tasks import run_until_first
 from swarmledger.runtime.threads import ThreadRuntime
 from swarmledger.site.directory import Site

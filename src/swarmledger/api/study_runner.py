@@ -32,8 +32,8 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_own_records
 from swarmledger.peer.view import create_view, get_peer_state
-from swarmledger.protocol.messages import ResumeRequest
 from swarmledger.protocol.model_copy_count import decode_missing_rounds
+from swarmledger.protocol.requests import ResumeRequest
 from swarmledger.runtime.tasks import Signal
 from swarmledger.site.directory import DELETED_NAME, RESTORED_NAME, SUSPENSION_NAME, Site
 from swarmledger.site.model_file import ModelFile

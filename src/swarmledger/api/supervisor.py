@@ -35,7 +35,7 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_left_study
-from swarmledger.protocol.messages import ConsortiumRequest, DraftRequest
+from swarmledger.protocol.requests import ConsortiumRequest, DraftRequest
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.site import studies
 from swarmledger.site.directory import DRAFT_NAME, SUSPENSION_NAME, Site, read_genesis

@@ -8,7 +8,7 @@ from swarmledger.archive.model_copies import ModelCopyTracker
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import ModelId
+from swarmledger.protocol.reports import ModelId
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 from swarmledger.storage.capacity import WORKING_MODEL_COUNT

@@ -7,7 +7,7 @@ from swarmledger.archive.download import Download, DownloadState
 from swarmledger.archive.downloader import Downloader
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.history import History
-from swarmledger.protocol.messages import ModelId
+from swarmledger.protocol.reports import ModelId
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import RETRY_SECONDS
 

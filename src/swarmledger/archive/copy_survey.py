@@ -15,8 +15,8 @@ from swarmledger import tuning
 from swarmledger.archive.copy_verifier import CopyVerifier
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import ModelCopiesReply, ModelCopiesRequest, ModelSurveyRequest
 from swarmledger.protocol.model_copy_count import decode_round_set, encode_round_set
+from swarmledger.protocol.requests import ModelCopiesReply, ModelCopiesRequest, ModelSurveyRequest
 from swarmledger.runtime.context import TaskContext
 from swarmledger.transport.rpc import Rpc, RpcError
 

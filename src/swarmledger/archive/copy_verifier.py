@@ -9,8 +9,8 @@ from collections.abc import Collection
 
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.history import History
-from swarmledger.protocol.messages import ModelCopiesReply
 from swarmledger.protocol.model_copy_count import encode_round_set
+from swarmledger.protocol.requests import ModelCopiesReply
 from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.models import CorruptModelError

@@ -15,8 +15,8 @@ from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import hash_manifest
-from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.reports import ModelId
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.storage.differences import DifferenceWriter

@@ -8,7 +8,8 @@ from collections.abc import Callable, Sequence
 from swarmledger.archive.download import Download, DownloadPlan, DownloadServices
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import DIGEST_SIZE, hash_manifest
-from swarmledger.protocol.messages import ModelChunkRequest, ModelId, ModelManifestRequest
+from swarmledger.protocol.reports import ModelId
+from swarmledger.protocol.requests import ModelChunkRequest, ModelManifestRequest
 from swarmledger.transfer.client import DataClient
 from swarmledger.transfer.decoding import ChunkBatch
 from swarmledger.transfer.hedging import call_any_source

@@ -7,7 +7,7 @@ from swarmledger.archive.file_store import BATCH_SIZE, CHUNK_BYTES, FileStore
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import DIGEST_SIZE, get_digest, hash_chunks, split_digests
-from swarmledger.protocol.messages import FileChunkRequest, FileManifestRequest
+from swarmledger.protocol.requests import FileChunkRequest, FileManifestRequest
 from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.disk import File
 from swarmledger.storage.shared_files import get_partial_name

@@ -19,7 +19,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.shared_files import FileId, FileIndex, list_settings_files
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.messages import ChunkReply, FileChunkRequest
+from swarmledger.protocol.requests import ChunkReply, FileChunkRequest
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Signal, run_until_first
 from swarmledger.storage.capacity import WORKING_MODEL_COUNT

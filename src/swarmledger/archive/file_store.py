@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Collection, Sequence
 from swarmledger.errors import RequestError, TransientError
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.merge.manifest import get_digest, hash_chunks
-from swarmledger.protocol.messages import MAX_REQUEST_BYTES
+from swarmledger.protocol.requests import MAX_REQUEST_BYTES
 from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.disk import Disk, File
 from swarmledger.storage.shared_files import DIRECTORY, get_file_name, get_partial_name, install_file

@@ -6,7 +6,7 @@ from swarmledger import tuning
 from swarmledger.archive.download import Download
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import Status
+from swarmledger.protocol.reports import Status
 from swarmledger.transport.links import Links
 
 

@@ -12,7 +12,6 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.messages import ModelCopyCount
 from swarmledger.protocol.model_copy_count import (
     ModelCopyState,
     classify_missing_rounds,
@@ -22,6 +21,7 @@ from swarmledger.protocol.model_copy_count import (
     decode_rounds,
     encode_missing_rounds,
 )
+from swarmledger.protocol.reports import ModelCopyCount
 
 # Any two members have a common neighbor. The limit also lets a count expire with the heartbeats of its origin.
 _MAX_HOP_COUNT = 2

@@ -10,7 +10,7 @@ from swarmledger.archive.writeback import PendingModel
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.merge.manifest import hash_manifest
-from swarmledger.protocol.messages import ModelId
+from swarmledger.protocol.reports import ModelId
 from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.disk import File
 from swarmledger.storage.models import StoredModel

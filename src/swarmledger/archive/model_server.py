@@ -6,7 +6,7 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.merge.delta import create_encoding_steps
 from swarmledger.merge.manifest import get_digest
 from swarmledger.merge.steps import run_batch
-from swarmledger.protocol.messages import ChunkReply
+from swarmledger.protocol.requests import ChunkReply
 from swarmledger.storage.models import StoredModel
 from swarmledger.transfer.chunks import EncodedChunk, pack_chunks
 from swarmledger.transport.network import BufferList

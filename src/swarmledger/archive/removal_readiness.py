@@ -18,9 +18,9 @@ from swarmledger.archive.model_copies import ModelCopyTracker
 from swarmledger.ledger.governance import Change, RemoveMember, ReplaceMember
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import get_proposal_prefix
 from swarmledger.protocol.model_copy_count import decode_round_set
 from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.protocol.reports import get_proposal_prefix
 from swarmledger.runtime.context import TaskContext
 from swarmledger.tuning import HEARTBEATS_PER_TIMEOUT
 

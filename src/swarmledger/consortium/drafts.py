@@ -10,7 +10,7 @@ from swarmledger.ledger.commands.studies import iterate_studies
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.peer import Peer
-from swarmledger.protocol.messages import DraftRequest
+from swarmledger.protocol.requests import DraftRequest
 from swarmledger.site.directory import Site
 from swarmledger.site.studies import read_draft_content
 from swarmledger.transport.rpc import RpcError

@@ -3,7 +3,7 @@
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.agent_report import AgentState
-from swarmledger.protocol.messages import DataStatus, TrainerState
+from swarmledger.protocol.reports import DataStatus, TrainerState
 
 
 def list_member_statuses(view: PeerView) -> dict[Key, DataStatus]:

@@ -53,8 +53,8 @@ from swarmledger.peer.queries import (
 )
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import REPETITION_REASON, describe_pruned_target, is_target_pruned, select_changes
-from swarmledger.protocol.messages import DeferralRequest
 from swarmledger.protocol.proposals import PendingProposals, is_unsupported, list_proposal_ids, needs_repetition
+from swarmledger.protocol.requests import DeferralRequest
 from swarmledger.transport.rpc import RpcError
 
 

@@ -8,7 +8,7 @@ from swarmledger.ledger.checkpoint import MemberChain, VerifiedCheckpoint
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import CheckpointReply, CheckpointRequest
+from swarmledger.protocol.requests import CheckpointReply, CheckpointRequest
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.database import Database
 from swarmledger.transport.rpc import Rpc

@@ -16,20 +16,19 @@ from swarmledger.ledger.signing import Key, Signer
 from swarmledger.masking.earlier_sums import RoundSummary
 from swarmledger.protocol.deadlines import compute_median_link_rate, get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import (
+from swarmledger.protocol.messages import Directive
+from swarmledger.protocol.reports import ModelId, UploadProfile
+from swarmledger.protocol.requests import (
     ChunkProbeRequest,
     DataRequest,
-    Directive,
     FileChunkRequest,
     FileManifestRequest,
     ModelChunkRequest,
-    ModelId,
     ModelManifestRequest,
     ProbeRequest,
     ReleaseRequest,
     RoundChunkRequest,
     SharesRequest,
-    UploadProfile,
     get_max_request_chunks,
 )
 from swarmledger.round.aggregation import Aggregation, Announcements, PlainAggregation

@@ -20,7 +20,7 @@ from swarmledger.peer.checkpoints import fetch_checkpoint, serve_checkpoint
 from swarmledger.peer.commit_log import log_commit
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.attestations import find_attested_keys
-from swarmledger.protocol.messages import (
+from swarmledger.protocol.requests import (
     AcceptedValue,
     AcceptedValueRequest,
     CheckpointRequest,

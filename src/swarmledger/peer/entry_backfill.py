@@ -15,7 +15,7 @@ from swarmledger.ledger.segment import validate_records
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.driver import Driver
 from swarmledger.peer.stepper import Stepper
-from swarmledger.protocol.messages import EntriesReply, EntriesRequest
+from swarmledger.protocol.requests import EntriesReply, EntriesRequest
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.database import Database

@@ -5,7 +5,7 @@ import contextlib
 
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.peer import Peer
-from swarmledger.protocol.messages import FileCopiesRequest
+from swarmledger.protocol.requests import FileCopiesRequest
 from swarmledger.transport.rpc import RpcError
 
 _POLL_SECONDS = 0.1

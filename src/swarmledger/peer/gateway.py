@@ -20,8 +20,8 @@ import msgspec
 from swarmledger.consensus.recovery import VoteWitness
 from swarmledger.ledger.encoding import DECODE_ERRORS
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import (
-    MESSAGE_DECODER,
+from swarmledger.protocol.messages import MESSAGE_DECODER
+from swarmledger.protocol.requests import (
     REQUEST_DECODER,
     EntriesRequest,
     FileRequest,

@@ -1,7 +1,6 @@
 """Connects the protocol's replica with the network, the disk, the data path and the archive."""
 
 import contextlib
-import dataclasses
 import itertools
 import logging
 import math
@@ -24,8 +23,9 @@ from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.secure_mode import is_secure_after
 from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE, StudyCode
 from swarmledger.ledger.signing import Key, Signer
-from swarmledger.ledger.state import StudyState, create_initial_state
+from swarmledger.ledger.state import create_initial_state
 from swarmledger.peer.commands import CommandSubmitter
+from swarmledger.peer.config import PeerConfig
 from swarmledger.peer.data_path import DataPath
 from swarmledger.peer.disk_watchdog import DiskWatchdog
 from swarmledger.peer.driver import Driver
@@ -36,22 +36,19 @@ from swarmledger.peer.site_commands import SiteCommands
 from swarmledger.peer.stepper import Stepper, StepResult
 from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.protocol.changes import select_changes
-from swarmledger.protocol.messages import (
+from swarmledger.protocol.pings import LinkActivity
+from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.protocol.reports import DataProgress, DataStatus, ModelId, TrainerState
+from swarmledger.protocol.requests import (
     ConsortiumRequest,
-    DataProgress,
-    DataStatus,
     DeferralRequest,
     FileCopiesRequest,
     ForwardedRequest,
     ModelCopiesRequest,
-    ModelId,
     ModelSurveyRequest,
     ReplicaRequest,
     Request,
-    TrainerState,
 )
-from swarmledger.protocol.pings import LinkActivity
-from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.replica import Replica
 from swarmledger.replica.voter import log_distrust
@@ -71,42 +68,6 @@ from swarmledger.transport.router import Router
 from swarmledger.transport.rpc import Rpc, RpcError
 
 logger = logging.getLogger(__name__)
-
-
-@dataclasses.dataclass(frozen=True)
-class PeerConfig:
-    """A site's local settings. `address` is None if the site only dials out."""
-
-    name: str
-    private_key: bytes = dataclasses.field(repr=False)
-    address: str | None
-    seeds: tuple[str, ...] = ()
-    is_restored: bool = False
-    require_secure_aggregation: bool | None = None
-    """None requires it if the study has turned it off without this site's approval."""
-    require_min_updates: int = 1
-
-    def find_unmet_requirement(self, state: StudyState) -> str | None:
-        """Return why this site takes no update from its trainer in the open round of `state`, or None if it does."""
-        required_count = self.require_min_updates
-        is_secure = state.settings.secure_aggregation
-        min_group_updates = state.contribution_rule.min_group_updates
-        if self.require_secure_aggregation and not is_secure:
-            return (
-                "peer.toml has require_secure_aggregation = true, but the study's secure_aggregation is off; "
-                "a majority can run `swarmledger study set SITE_DIR secure_aggregation=true`"
-            )
-        if state.min_updates < required_count:
-            return (
-                f"peer.toml has require_min_updates = {required_count}, but the study's min_updates is "
-                f"{state.min_updates}; a majority can run `swarmledger study set SITE_DIR min_updates={required_count}`"
-            )
-        if is_secure and state.members.group_count > 1 and min_group_updates < required_count:
-            return (
-                f"peer.toml has require_min_updates = {required_count}, but the study has {state.members.group_count} "
-                f"groups, whose sums need only {min_group_updates} updates; raise max_group_size or require fewer"
-            )
-        return None
 
 
 class Peer:

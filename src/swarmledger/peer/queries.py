@@ -12,7 +12,7 @@ from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.ledger.views import describe_entry, describe_genesis
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.view import get_peer_state, is_removal_unconfirmed
-from swarmledger.protocol.messages import RoundReportRequest
+from swarmledger.protocol.requests import RoundReportRequest
 from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.transport.rpc import RpcError

@@ -25,7 +25,7 @@ from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.agent_report import AgentReport, AgentState
-from swarmledger.protocol.messages import TrainerState
+from swarmledger.protocol.reports import TrainerState
 from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.database import Database
 

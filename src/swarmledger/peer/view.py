@@ -16,8 +16,9 @@ from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
 from swarmledger.protocol.deadlines import compute_common_lead_seconds, compute_lead_seconds, is_upload_deferred
 from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.messages import DataStatus, Directive
+from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.protocol.reports import DataStatus
 from swarmledger.replica.overdue import Suspension
 from swarmledger.replica.round_clock import RoundTimes
 from swarmledger.transport.dialer import DialState

@@ -5,7 +5,7 @@ import statistics
 from collections.abc import Collection, Iterable, Mapping
 
 from swarmledger import tuning
-from swarmledger.protocol.messages import MergeProgress, Progress
+from swarmledger.protocol.reports import MergeProgress, Progress
 
 
 def predict_delays(sites: Mapping[int, Progress | None]) -> dict[int, float]:

@@ -23,7 +23,7 @@ from swarmledger.planning.collection import UpdateCollector
 from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.plan import PlanDraft
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import UploadProfile
+from swarmledger.protocol.reports import UploadProfile
 
 # Below the ledger's limit, so that the usual change of the sites' steps causes no second upload.
 PLANNED_VARIANCE_RATIO = 1.35

@@ -11,7 +11,7 @@ from swarmledger.ledger.validation import check_update_header
 from swarmledger.planning.degraded_members import find_degraded_members
 from swarmledger.planning.owners import can_own_chunks
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import Announcement, MergeResult, Status, TrainerState
+from swarmledger.protocol.reports import Announcement, MergeResult, Status, TrainerState
 
 logger = logging.getLogger(__name__)
 

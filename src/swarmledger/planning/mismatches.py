@@ -7,7 +7,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.plan import Phase, PlanDraft
 from swarmledger.protocol.merge_bounds import MergeBound
-from swarmledger.protocol.messages import MergeResult
+from swarmledger.protocol.reports import MergeResult
 
 logger = logging.getLogger(__name__)
 

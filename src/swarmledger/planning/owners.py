@@ -12,7 +12,7 @@ from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import FULL_OWNER_WEIGHT, StudyState
 from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.messages import Progress, Status
+from swarmledger.protocol.reports import Progress, Status
 
 
 def can_own_chunks(status: Status, committed_round: int) -> bool:

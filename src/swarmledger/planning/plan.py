@@ -10,7 +10,7 @@ from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader, 
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.state import StudyState
 from swarmledger.planning.owners import Owners
-from swarmledger.protocol.messages import ModelId, PredictedUpdate, compute_attempt_id, compute_plan_id
+from swarmledger.protocol.reports import ModelId, PredictedUpdate, compute_attempt_id, compute_plan_id
 
 logger = logging.getLogger(__name__)
 

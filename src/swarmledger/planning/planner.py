@@ -34,7 +34,8 @@ from swarmledger.planning.slow_members import SlowMemberHandler
 from swarmledger.planning.stalls import StallMonitor
 from swarmledger.protocol.deadlines import compute_common_lead_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import Directive, TrainerState
+from swarmledger.protocol.messages import Directive
+from swarmledger.protocol.reports import TrainerState
 
 _REASON_BY_TRAINER_STATE = {
     TrainerState.TRAINING: ExclusionReason.DEADLINE_MISSED,

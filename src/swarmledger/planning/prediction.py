@@ -24,7 +24,7 @@ from swarmledger.planning.collection import UpdateCollector
 from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.plan import PlanDraft
 from swarmledger.protocol.deadlines import get_margin_seconds
-from swarmledger.protocol.messages import PredictedUpdate
+from swarmledger.protocol.reports import PredictedUpdate
 
 # The members keep the masked sums of a wrong prediction, because a successor may still decide it.
 _MAX_MASKED_PREDICTION_COUNT = 2

@@ -3,7 +3,7 @@
 import collections
 from collections.abc import Iterable
 
-from swarmledger.protocol.messages import MergeResult, ModelId
+from swarmledger.protocol.reports import MergeResult, ModelId
 
 _MIN_AGREEING_COUNT = 2
 

@@ -36,7 +36,7 @@ from swarmledger.planning.owners import (
 from swarmledger.planning.plan import Phase, PlanDraft
 from swarmledger.protocol.deadlines import get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import MergeProgress, Progress
+from swarmledger.protocol.reports import MergeProgress, Progress
 
 # A new plan waits for an event loop this often: for the report, the directive, and a request and a reply in each of the
 # four stages.

@@ -31,8 +31,8 @@ from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applicable
 from swarmledger.protocol.admissions import check_single_key
-from swarmledger.protocol.messages import Status, get_proposal_prefix
 from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
+from swarmledger.protocol.reports import Status, get_proposal_prefix
 from swarmledger.text import format_list
 
 REPETITION_REASON = (

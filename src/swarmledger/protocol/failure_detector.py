@@ -37,8 +37,9 @@ from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_reports import FailureReports
-from swarmledger.protocol.messages import Heartbeat, LeaderFailure, Progress, Status
+from swarmledger.protocol.messages import Heartbeat
 from swarmledger.protocol.pings import LinkActivity, PingMonitor
+from swarmledger.protocol.reports import LeaderFailure, Progress, Status
 from swarmledger.protocol.senders import Sender
 
 _MIN_CONGESTION_SECONDS = tuning.MAX_HEARTBEAT_SECONDS / 4

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.protocol.messages import LeaderFailure, Status
+from swarmledger.protocol.reports import LeaderFailure, Status
 
 
 class FailureReports:

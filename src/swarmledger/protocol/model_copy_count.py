@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.messages import ModelCopyCount
+from swarmledger.protocol.reports import ModelCopyCount
 
 _HELD, _MISSING, _UNKNOWN = range(3)
 

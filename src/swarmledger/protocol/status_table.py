@@ -6,7 +6,7 @@ from swarmledger.consensus.quorum import QuorumCounter
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import Status
+from swarmledger.protocol.reports import Status
 
 StatusIndex = dict[Key, Status]
 

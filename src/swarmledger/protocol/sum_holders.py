@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from swarmledger.ledger.entry import MaskedList, UpdateHeader, compute_merge_id
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import compute_plan_id
+from swarmledger.protocol.reports import compute_plan_id
 
 # Each copy adds one owner's share to every member's traffic: 2.5% with 40 owners.
 _MAX_COPY_COUNT = 2

@@ -16,8 +16,10 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.protocol.attestations import Attestation
-from swarmledger.protocol.messages import Message, ModelId, ReplicaRequest
+from swarmledger.protocol.messages import Message
 from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.protocol.reports import ModelId
+from swarmledger.protocol.requests import ReplicaRequest
 
 
 class Send(NamedTuple):

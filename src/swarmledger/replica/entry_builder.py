@@ -23,8 +23,8 @@ from swarmledger.protocol.changes import (
     select_claims,
     select_revert,
 )
-from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.reports import ModelId
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.command_queue import CommandQueue

@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from swarmledger import tuning
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import Heartbeat, LeaverNotice, Progress, Status
+from swarmledger.protocol.messages import Heartbeat, LeaverNotice
+from swarmledger.protocol.reports import Progress, Status
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Action, Environment, Send
 

@@ -18,7 +18,8 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.hedging import compute_hedge_time
-from swarmledger.protocol.messages import Directive, LatestRoundRequest, RoundReportRequest
+from swarmledger.protocol.messages import Directive
+from swarmledger.protocol.requests import LatestRoundRequest, RoundReportRequest
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Action, Call
 

@@ -19,9 +19,10 @@ from swarmledger.ledger.segment import Committed, create_record
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.attestations import Attestation, select_attestations
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import AcceptedValue, AcceptedValueRequest, Commit, Directive
+from swarmledger.protocol.messages import Commit, Directive
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.progress_marks import ProgressMarks
+from swarmledger.protocol.requests import AcceptedValue, AcceptedValueRequest
 from swarmledger.replica.actions import Action, Call, Send
 from swarmledger.replica.directives import abbreviate_directive
 from swarmledger.replica.entry_builder import EntryBuilder

@@ -42,26 +42,19 @@ from swarmledger.planning.planner import Planner
 from swarmledger.protocol.deadlines import get_margin_seconds
 from swarmledger.protocol.failure_detector import FailureDetector, Observation
 from swarmledger.protocol.messages import (
-    AcceptedValueRequest,
     CommandBatch,
     Commit,
-    DataProgress,
-    DataStatus,
     Directive,
-    EntriesRequest,
     ForkNotice,
     Heartbeat,
     LeaverNotice,
     Message,
-    Progress,
     ReportRequest,
-    RoundReportRequest,
-    Status,
-    TrainerState,
-    get_head_prefix,
 )
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.pings import LinkActivity
+from swarmledger.protocol.reports import DataProgress, DataStatus, Progress, Status, TrainerState, get_head_prefix
+from swarmledger.protocol.requests import AcceptedValueRequest, EntriesRequest, RoundReportRequest
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import (
     Action,

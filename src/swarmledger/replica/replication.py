@@ -25,7 +25,9 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.hedging import compute_hedge_time
-from swarmledger.protocol.messages import EntriesReply, EntriesRequest, ForkNotice, get_head_prefix
+from swarmledger.protocol.messages import ForkNotice
+from swarmledger.protocol.reports import get_head_prefix
+from swarmledger.protocol.requests import EntriesReply, EntriesRequest
 from swarmledger.replica.actions import Action, Call, Environment, FetchCheckpoint, FindFork, Send, ValidateRecords
 from swarmledger.replica.voter import Voter
 

@@ -26,8 +26,9 @@ from swarmledger.ledger.segment import Committed
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.attestations import Attestation, create_attestation
-from swarmledger.protocol.messages import Directive, ModelId
+from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.reports import ModelId
 from swarmledger.replica.actions import Action, Environment, ValidateValue
 
 logger = logging.getLogger(__name__)

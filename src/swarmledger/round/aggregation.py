@@ -9,7 +9,9 @@ from swarmledger.ledger.narrow_updates import allows_narrow_updates
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.codecs import create_codec
-from swarmledger.protocol.messages import Announcement, Directive, SeedRequest
+from swarmledger.protocol.messages import Directive
+from swarmledger.protocol.reports import Announcement
+from swarmledger.protocol.requests import SeedRequest
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.merge import Merge
 from swarmledger.round.narrow_submission import NarrowSubmission

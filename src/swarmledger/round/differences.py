@@ -7,7 +7,7 @@ from collections.abc import Container, Mapping
 from swarmledger import tuning
 from swarmledger.archive.model_server import ModelServer
 from swarmledger.archive.model_store import ModelStore
-from swarmledger.protocol.messages import ModelChunkRequest
+from swarmledger.protocol.requests import ModelChunkRequest
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Signal
 from swarmledger.storage.differences import DifferenceWriter

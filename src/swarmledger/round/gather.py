@@ -24,7 +24,8 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.merge.distance import measure_distances
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.merge_bounds import MergeBound
-from swarmledger.protocol.messages import MergeResult, ModelChunkRequest, ModelId
+from swarmledger.protocol.reports import MergeResult, ModelId
+from swarmledger.protocol.requests import ModelChunkRequest
 from swarmledger.round.differences import Difference
 from swarmledger.round.merge import Merge
 from swarmledger.round.services import RoundServices

@@ -18,7 +18,7 @@ from typing import NamedTuple
 from swarmledger import tuning
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import hash_chunks
-from swarmledger.protocol.messages import ChunkRequest, ModelChunkRequest, RoundChunkRequest
+from swarmledger.protocol.requests import ChunkRequest, ModelChunkRequest, RoundChunkRequest
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import Signal
 from swarmledger.transfer.chunks import ChunkSet

@@ -13,8 +13,8 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
-from swarmledger.protocol.messages import compute_attempt_id
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.reports import compute_attempt_id
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.checks.stage import ComputedChunk, StageCheck
 from swarmledger.round.differences import Difference

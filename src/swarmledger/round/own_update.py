@@ -9,8 +9,9 @@ from swarmledger.ledger.narrow_updates import FULL_CODE_BITS, allows_narrow_upda
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.codecs.sizes import estimate_code_bit_fraction
-from swarmledger.protocol.messages import Announcement, Directive, UploadProfile
+from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.reports import Announcement, UploadProfile
 from swarmledger.round.aggregation import Aggregation
 from swarmledger.round.narrow_submission import NarrowSubmission
 from swarmledger.round.services import RoundServices

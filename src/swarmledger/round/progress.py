@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import MergeProgress, compute_plan_id
+from swarmledger.protocol.reports import MergeProgress, compute_plan_id
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.gather import Gather
 from swarmledger.round.inputs import Inputs

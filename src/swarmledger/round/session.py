@@ -17,15 +17,10 @@ from swarmledger.ledger.entry import Entry, UpdateHeader, compute_merge_id
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.codecs import estimate_update_size
-from swarmledger.protocol.messages import (
-    Directive,
-    MergeProgress,
-    PredictedUpdate,
-    RoundChunkRequest,
-    SeedRequest,
-    compute_attempt_id,
-)
+from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.progress_marks import ProgressMarks
+from swarmledger.protocol.reports import MergeProgress, PredictedUpdate, compute_attempt_id
+from swarmledger.protocol.requests import RoundChunkRequest, SeedRequest
 from swarmledger.round.aggregation import Aggregation, Announcements
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.differences import Difference

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.schema import Buffer
-from swarmledger.protocol.messages import ChunkReply
+from swarmledger.protocol.requests import ChunkReply
 from swarmledger.runtime.tasks import Signal
 from swarmledger.storage.disk import File
 from swarmledger.storage.models import CorruptModelError

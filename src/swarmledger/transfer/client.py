@@ -12,7 +12,7 @@ import msgspec
 
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.schema import Buffer
-from swarmledger.protocol.messages import ChunkReply, ChunkRequest, DataRequest, ForwardedRequest
+from swarmledger.protocol.requests import ChunkReply, ChunkRequest, DataRequest, ForwardedRequest
 from swarmledger.transfer.chunks import EncodedChunk, unpack_chunks
 from swarmledger.transfer.health import LinkHealth
 from swarmledger.transport.router import Router

@@ -28,7 +28,7 @@ from swarmledger import tuning
 from swarmledger.ledger.entry import Entry, ExclusionReason
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import ChunkProbeRequest, ChunkReply, ProbeRequest
+from swarmledger.protocol.requests import ChunkProbeRequest, ChunkReply, ProbeRequest
 from swarmledger.runtime.context import TaskContext
 from swarmledger.transfer.chunks import EncodedChunk, pack_chunks
 from swarmledger.transport.links import Link

@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 from swarmledger import tuning
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import MAX_REQUEST_BYTES, ProbeRequest
+from swarmledger.protocol.requests import MAX_REQUEST_BYTES, ProbeRequest
 from swarmledger.runtime.tasks import run_until_first
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transport.network import Traffic

@@ -20,7 +20,7 @@ from swarmledger import tuning
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.protocol.hedging import compute_hedge_time
-from swarmledger.protocol.messages import MAX_REQUEST_BYTES, get_max_request_chunks
+from swarmledger.protocol.requests import MAX_REQUEST_BYTES, get_max_request_chunks
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 from swarmledger.transfer.bandwidth import BandwidthEstimator

@@ -8,7 +8,7 @@ from swarmledger.api.warnings.site import DISK_REMEDY, END_TRAINING_REMEDY, get_
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
-from swarmledger.protocol.messages import TrainerState
+from swarmledger.protocol.reports import TrainerState
 from swarmledger.text import format_list, format_rate
 
 SLOW_LINK_REMEDY = "the link needs more than {rate}, or the study a longer round_interval_seconds"

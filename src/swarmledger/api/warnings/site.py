@@ -11,8 +11,8 @@ from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.views import describe_change
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import list_blocking_ids
-from swarmledger.protocol.messages import TrainerState
 from swarmledger.protocol.proposals import is_unsupported, list_proposal_ids, needs_repetition
+from swarmledger.protocol.reports import TrainerState
 from swarmledger.storage.capacity import compute_required_link_rate, estimate_rounds_until_full
 from swarmledger.storage.compression_advice import describe_advice
 from swarmledger.text import format_bytes, format_change, format_duration, format_list, format_rate

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from swarmledger.errors import TransientError
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import ModelId
+from swarmledger.protocol.reports import ModelId
 from swarmledger.round.checks import self_test
 from swarmledger.runtime.context import TaskContext
 

@@ -18,7 +18,8 @@ from swarmledger.masking.seeds import Keyring
 from swarmledger.masking.sketches import apply_sketch_pad
 from swarmledger.merge.ring.scale import decode_scale
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import Directive, SeedRequest, SharesRequest
+from swarmledger.protocol.messages import Directive
+from swarmledger.protocol.requests import SeedRequest, SharesRequest
 from swarmledger.round.aggregation import Announcements
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.merge import Merge

@@ -15,8 +15,8 @@ from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import WrongMaskError
 from swarmledger.merge.ring.lanes import sum_payloads
 from swarmledger.merge.schema import Buffer
-from swarmledger.protocol.messages import compute_plan_id
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.reports import compute_plan_id
 from swarmledger.protocol.sum_holders import assign_sum_holders
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.inputs import FetchSpec, Inputs

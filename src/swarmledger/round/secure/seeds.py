@@ -17,7 +17,7 @@ from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.signing import Key
 from swarmledger.masking.seeds import Keyring, Mask, ShareVector
 from swarmledger.merge.ring.lanes import MAX_GROUP_SIZE
-from swarmledger.protocol.messages import ReleaseRequest, SharesRequest
+from swarmledger.protocol.requests import ReleaseRequest, SharesRequest
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job, Signal, run_until_first
 from swarmledger.transfer.client import DataClient
