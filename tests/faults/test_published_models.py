@@ -76,6 +76,7 @@ def test_invalid_models_are_refused_and_a_trainer_only_scores(create_cluster, tm
     for other_weights, message in (
         (compute_update(weights, "other", 1), "use a new name"),
         (create_weights(8), "in the study's model"),
+        ({f"{name}_copy": array for name, array in weights.items()}, "is missing"),
         (weights | {"weight": weights["weight"] * np.float32("nan")}, "weight"),
     ):
         with pytest.raises(HarnessError, match=f"error: .*{message}"):

@@ -204,6 +204,17 @@ def test_definitions_that_could_expose_a_site_are_refused():
     submit_arrays(study, [0], arrays, name="all")
 
 
+def test_difference_of_two_totals_counts_sites_and_ignores_shapes():
+    study = Study(4)
+    submit_arrays(study, [0], create_counts(1), selection=b"\x07")
+    earlier = get_statistic(study)
+    with_former_key = replace(earlier, keys=(hash_text("former key"), *earlier.keys[1:]))
+    create_statistic(study.state, (with_former_key,), "same", create_definition(study, create_counts(1), b"\x07"))
+    for statistic, arrays in [(with_former_key, create_counts(1)), (earlier, create_counts(1, 2))]:
+        with pytest.raises(LedgerError, match="differ by only 1"):
+            create_statistic(study.state, (statistic,), "all", create_definition(study, arrays))
+
+
 def test_state_has_a_size_limit(monkeypatch):
     monkeypatch.setattr(statistics, "MAX_STATE_BYTES", 1500)
     study, arrays = Study(), create_counts(*range(100))

@@ -39,7 +39,7 @@ def model_command() -> None:
 def publish_command(study_directory: Path, model_path: Path, name: str, as_json: bool) -> None:
     """Send a model with the study's tensors to every member, unmasked. It returns once a majority stores it."""
     path, genesis = format_model_path(name), _open_study(study_directory).read_genesis()
-    model, connection = ModelFile(model_path, genesis), ApiConnection.from_site(study_directory)
+    model, connection = ModelFile(model_path, genesis, requires_names=True), ApiConnection.from_site(study_directory)
     layout = model.layout
     if model.unverified_names:
         click.echo(f"Note: these local tensors stay at this site: {format_list(model.unverified_names)}", err=True)

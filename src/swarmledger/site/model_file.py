@@ -40,7 +40,7 @@ class ModelFile:
     With `genesis`, it is read as a model of that study: under the study's names, and without its local tensors.
     """
 
-    def __init__(self, path: Path, genesis: Genesis | None = None) -> None:
+    def __init__(self, path: Path, genesis: Genesis | None = None, *, requires_names: bool = False) -> None:
         self.path = path
         self._locations = {location.spec.name: location for location in locate_tensors(path)}
         self.file_paths = {path, *(location.path for location in self._locations.values())}
@@ -49,7 +49,9 @@ class ModelFile:
         """The file's local tensors whose values the study does not fix."""
         with attribute_errors(path):
             if genesis is not None:
-                self._locations, self.unverified_names = match_study_tensors(self._locations, genesis)
+                self._locations, self.unverified_names = match_study_tensors(
+                    self._locations, genesis, requires_names=requires_names
+                )
             self.layout = ModelLayout(location.spec for location in self._locations.values())
 
     def compute_digest(

@@ -22,20 +22,21 @@ _CONVERSION_ADVICE = (
 
 
 def match_study_tensors(
-    locations: Mapping[str, TensorLocation], genesis: Genesis
+    locations: Mapping[str, TensorLocation], genesis: Genesis, *, requires_names: bool = False
 ) -> tuple[dict[str, TensorLocation], list[str]]:
     """Return the location of each shared tensor, and the file's names of the local tensors that cannot be verified.
 
     Every other tensor of the file must be a frozen local tensor with the recorded hash, or a copy of a shared one.
+    A caller that compares no model hash must set `requires_names`, because nothing would reject a wrong pairing.
     """
     try:
-        return _match_tensors(locations, genesis)
+        return _match_tensors(locations, genesis, requires_names)
     except SchemaError as error:
         raise SchemaError(f"no round can have these tensors: {error}") from None
 
 
 def _match_tensors(
-    locations: Mapping[str, TensorLocation], genesis: Genesis
+    locations: Mapping[str, TensorLocation], genesis: Genesis, requires_names: bool
 ) -> tuple[dict[str, TensorLocation], list[str]]:
     specs = {name: TensorSpec(name, dtype, shape) for name, dtype, shape in genesis.tensors}
     local_tensors = {tensor.name: tensor for tensor in genesis.tensor_catalog.local_tensors}
@@ -43,11 +44,12 @@ def _match_tensors(
     file_names = defaultdict(list)
     for file_name in sorted(locations.keys() & known_names.keys()):
         file_names[known_names[file_name]].append(file_name)
-    unknown_specs = [locations[name].spec for name in sorted(locations.keys() - known_names.keys())]
-    missing_specs = [spec for spec in specs.values() if spec.name not in file_names]
-    for name, file_name in _pair_by_structure(missing_specs, unknown_specs):
-        file_names[name].append(file_name)
-    _pair_tied_tensors(specs, locations, file_names)
+    if not requires_names:
+        unknown_specs = [locations[name].spec for name in sorted(locations.keys() - known_names.keys())]
+        missing_specs = [spec for spec in specs.values() if spec.name not in file_names]
+        for name, file_name in _pair_by_structure(missing_specs, unknown_specs):
+            file_names[name].append(file_name)
+        _pair_tied_tensors(specs, locations, file_names)
     shared_locations = {name: _select_location(spec, file_names[name], locations) for name, spec in specs.items()}
     if extra_names := locations.keys() - {file_name for names in file_names.values() for file_name in names}:
         raise SchemaError(

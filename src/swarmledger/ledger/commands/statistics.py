@@ -155,10 +155,18 @@ def _abandon_statistic(statistic: Statistic, members: MemberSet) -> Statistic:
 def _check_difference(earlier: Statistic, statistic: Statistic, min_count: int) -> None:
     """After every declaration, a leader may have received every payload of an abandoned statistic."""
     may_be_known = earlier.failure is None or all(earlier.digests)
-    if may_be_known and (specs := set(earlier.definition.layout).intersection(statistic.definition.layout)):
-        if 0 < (count := len(set(earlier.keys).symmetric_difference(statistic.keys))) < min_count:
+    earlier_names, names = ({spec.name for spec in item.definition.layout} for item in (earlier, statistic))
+    if may_be_known and (common_names := earlier_names & names):
+        if 0 < (count := _count_other_sites(earlier, statistic) + _count_other_sites(statistic, earlier)) < min_count:
             raise LedgerError(
-                f"the statistic {earlier.name!r} also has the array {min(spec.name for spec in specs)!r}, and its "
+                f"the statistic {earlier.name!r} also has the array {min(common_names)!r}, and its "
                 f"contributors differ by only {count}, whose values the difference of both totals would expose; "
                 "pass its members, or rename the array if it holds another quantity"
             )
+
+
+def _count_other_sites(statistic: Statistic, other: Statistic) -> int:
+    """Count the contributors that `other` lacks. A site keeps its name if its key is replaced."""
+    keys, names = set(other.keys), set(other.member_names)
+    contributors = zip(statistic.keys, statistic.member_names, strict=True)
+    return sum(key not in keys and name not in names for key, name in contributors)
