@@ -64,6 +64,8 @@ An owner of the share *s* among *n* sites moves 1 + (*n* - 2) *s* M in each dire
 | Equal weights for the *k* links that minimize the slowest one's time | On machines, the fast links reached 75 to 90 MB/s. At 80, they need 57 s alone, and 49 s if the medium ones have a quarter weight. A wrong *k* costs even more. |
 | Weights that equalize the times, rounded to quarters. Links with two thirds of the upper octile's rate count as equal. | Chosen. A wrong rate changes a weight by one step. |
 
+Two regressions followed from members without a weight. The rule for withholding took a missing weight for blame, so a receiver that had paused reported healthy slow sites, and was itself excluded. And the noisy rates of a 1 MB model probably cost an equal link its turn to lead in one test, so small updates tolerate a factor of five.
+
 A fast site without a share downloads at the medium sites' pace. One measured 28 to 32 Mbit/s in five real rounds. A round without a full share therefore lowers the rate by 5% at most.
 
 ## One group
@@ -92,3 +94,21 @@ Two mistakes showed in the simulator. The reports of six failures arrived one by
 A site that fails during its upload still costs a new gather, because its update is in the chunks so far. In J that can add up to 23 s, which gives the commit time that every round had before. In J-small, a leader that was killed at the deadline, before its upload had ended, gave 2.6 s.
 
 In the simulated study at a hundredth of J's rates, a leader that paused 0.1 s after the deadline added 1.9 s to a download of 14 s, and kept its update.
+
+## Result
+
+Real, three alternating runs before all changes and on f333c66e. Inclusion was 100%.
+
+| Seconds | Before | After | Roofline |
+|---|---|---|---|
+| J-small with deadlines: first commit | 1.19, 1.07, 1.19 | 0.68, 0.67, 0.60 | 0.4: a fast upload |
+| The second | 1.20, 1.84, 1.82 | 0.81, 0.85, 1.13 | 0.4 |
+| An owner is killed 0.1 s into its submission | Not run | 1.55, 1.52, 1.37 | |
+| J-small at once, later rounds | Not run; 5.1 to 5.5 on 0.4.0 | 4.88 to 5.43 | 4.3 |
+| The same, first round | Not run | 5.60 to 5.90 | 4.3 |
+| 16 sites: last adoption | 1.04 to 1.20 | 1.05 to 1.22 | 0.85 for the bytes alone, and 0.06 for the adoption |
+| 16 sites: commit with an owner killed after 0.5 s; without | 2.56, 2.38, 3.16; 1.0 | 1.60, 1.13, 1.63; 1.0 | |
+
+The uploads of 16 sites end after 0.45 to 0.6 s, so the two slower kills probably lost the update and repeated the gather. At once, the slow uploads leave their sites after 4.4 to 4.6 s, and one owner's reduce ends 0.3 to 0.5 s after the median one. That tail is unexplained. One run with four groups and the old window took 4.64 and 4.69 s, so one group may cost 0.3 s there.
+
+**Still open: a fast site's upload ends late.** Owners ask the sites in turn, so in J it ends with the medium sites' uploads, and its input backups come last. On 72 machines, the owners had their regular inputs 2.3 to 3.4 s after the seal. An owner that was killed at 3 s lost its update, probably for its backups, and the round took 48 s instead of 10 to 20. Pulling backups first would not end that upload sooner. Giving the fast sites all of the window that the other links cannot use would, but needs the sources' rates in the scheduler, and was not built.
