@@ -24,6 +24,27 @@ Plain HTTP was measured before the last two changes below: with 800 MB, a submit
 
 The download gains a factor of five, and the peer no longer reads the model for it. **The submit gains little on an idle machine, and no CPU.** Its work was never mainly the copies. By thread, 800 MB cost 0.65 s of SHA-256, 1.1 s to read and verify the base, encode and store, about 0.3 s to leave the ring with `pread`, and 0.55 s on the event loop for TLS. The roofline is the SHA-256, 0.65 s.
 
+## Whole rounds against 0.3.0
+
+`benchmarks.large_model --sites 1 --directory /dev/shm` with `int2`, on an idle AVX2 machine. One site encodes and merges the whole model. Eight studies ran at once on four cores each, and those of 4.5 GB on eight. Cells are blocked seconds of 9a819edf: the median of three alternating runs, then the worst, and 68fd13f's median in parentheses. The host was busy during the first pair. The last two columns are single runs.
+
+| Interface | Type | 20 MB | 800 MB | 4.5 GB | 20,000 tensors, 40 MB |
+|---|---|---|---|---|---|
+| `Client` | float32 | 0.36, 0.50 (0.27) | 7.1, 9.0 (4.5) | 25.0 | |
+| | bfloat16 | 0.64, 0.98 (0.55) | 8.2, 9.3 (6.5) | | 2.6 |
+| HTTP | float32 | 0.36, 0.55 (0.27) | 7.5, 8.6 (5.5) | 30.4 | |
+| | bfloat16 | 0.67, 0.87 (0.49) | 8.4, 10.6 (6.5) | | 1.4 |
+| PyTorch | float32 | 0.42, 0.55 (0.43) | 6.6, 7.7 (4.1) | 28.1 | |
+| | bfloat16 | 0.74, 1.01 (0.65) | 7.6, 8.1 (6.4) | | 5.3 |
+| Lightning | float32 | | | 25.0 | |
+| | bfloat16 | 0.71, 1.05 (0.62) | 7.3, 8.4 (5.6) | 27.8 | 8.6 |
+| Hugging Face | float32 | 0.41, 0.58 (0.39) | 6.8, 7.0 (3.9) | | |
+| | bfloat16 | | | 27.6 | 9.0 |
+
+Empty cells were not run, except for three of 4.5 GB in bfloat16, which the busy run's time limit of 160 s cut off.
+
+**Nearly every cell is slower than at 68fd13f**, by 19 to 76% at 800 MB. The peer's CPU time grew, from 9.2 to 12.9 s for PyTorch with float32. It now [computes each encoding and merge twice](checked-merges.md), but that was not isolated. The time after the commit is unchanged, at 0.2 to 0.5 s for 800 MB through shared memory. The worst gap between interfaces is the callbacks' [cost per tensor](trainer-memory.md#20000-tensors).
+
 ## Updates
 
 | Option | Result |

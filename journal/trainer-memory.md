@@ -66,7 +66,7 @@ The loop's variable still holds the previous task while the next model arrives, 
 
 Each copy between a CUDA tensor and the CPU, of 1 MiB or more, passes through PyTorch's cached pinned buffers in ranges of 8 MiB, on the caller's stream. A comparison stops at the first range that differs, where it used to copy the whole tensor to new memory. The committed copy itself is not pinned: PyTorch rounds such an allocation up to a power of two, and never frees it.
 
-**This code has not run on a GPU.** On the CPU, tensors with other strides take the same ranges, but not the pinned buffers. `tests/differential/test_large_tensors.py` uses CUDA and a second stream if it can, `benchmarks.large_model --device cuda` times a round, and `benchmarks.model_quality language-model` measures each encoding at 202 million parameters. That workload has only run at a toy size.
+**This code has not run on a GPU**, because none could be obtained. On the CPU, tensors with other strides take the same ranges, but not the pinned buffers. `tests/differential/test_large_tensors.py` uses CUDA and a second stream if it can, `benchmarks.large_model --device cuda` times a round, and `benchmarks.model_quality language-model` measures each encoding at 202 million parameters. That workload has only run at a toy size.
 
 ## 20,000 tensors
 
