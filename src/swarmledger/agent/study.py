@@ -197,7 +197,9 @@ class StudyTrainer:
         is_runnable = code is not None and code["is_approved"] and code["hash"] == (previous["code"] or {}).get("hash")
         has_just_finished = status["state"] == "finished" != previous["state"]
         if not is_runnable or has_just_finished or status["last_merged_round"] != previous["last_merged_round"]:
-            self._failure_count, self._restart_at = 0, min(self._restart_at, time.monotonic() + 1)
+            # A crash in the final scoring counts the same whether the agent sees it or the finish first.
+            has_crashed = has_just_finished and self._failure_count > 0 and self.specification is None
+            self._failure_count, self._restart_at = int(has_crashed), min(self._restart_at, time.monotonic() + 1)
 
     def _find_idle_state(self) -> str | None:
         """Return the state that the study has without a run, or None if it has no code or no status yet."""
