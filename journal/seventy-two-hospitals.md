@@ -36,3 +36,17 @@ Both versions committed the same first model, and NumPy reproduced every block o
 - **The round of 50 s** shows what a late site costs. On the machine that lost 40% of its CPU time, a submit call took 29 s. The leader sealed the list without it when the grace period ended, one second too early, and discarded the predicted merge. In the second run, fast sites submit 32 s before the deadline, which also absorbs such a delay.
 - **Neither fault added time.** The successor of the paused leader kept the list and the merge, and its election ended before the medium sites' downloads. The killed owner was a straggler of that round and had merged all its chunks, so this was the easy case.
 - **A bug:** most sites warned of a full disk, one with 13 GB free, while every round succeeded. The forecast required space for the files that the round had already allocated. It now counts those.
+
+## 72 machines
+
+Workload J at 3e04f557, with 4.4 GB. NumPy reproduced every block of every model, and inclusion was 100%.
+
+| Seconds after the deadline | Commit | Last adoption | Slowest link's upload and download | Merged updates |
+|---|--:|--:|--:|--:|
+| First round | 10.0 | 70.3 | 192 | 65 |
+| Second | 19.5 | 82.1 | 183 | 65 |
+| An owner is killed after 3.0 s | 47.8 | 123.1 | 225 | 64 |
+| The leader is paused after 2.7 s | 43.6 | 125.2 | 227 | 64 |
+| The round after that | 20.7 | 87.2 | 203 | 65 |
+
+**A fault adds 24 to 28 s, where 5 were the target.** Both victims lost their updates, so the whole gather was repeated. With 18 machines a fast site's upload had ended long before. Here the owners had their inputs only 2 to 3 s after the deadline, and [the input backups come last](slow-majority.md#result). The pulling order also changed between the two runs, so the site count may not be the cause. It is also unexplained why the later rounds took twice as long as the first.
