@@ -1,4 +1,4 @@
-"""The `update_hash` of an entry with secure aggregation, from docs/secure-aggregation.md."""
+"""The `update_hash` of an entry with secure aggregation, from spec/secure-sums.md."""
 
 import hmac
 

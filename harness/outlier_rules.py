@@ -1,4 +1,4 @@
-"""The outliers of docs/configuration.md that would stop a sum from merging. It imports nothing from swarmledger."""
+"""The outliers of spec/merge.md that would stop a sum from merging. It imports nothing from swarmledger."""
 
 import math
 from collections.abc import Sequence

@@ -4,7 +4,7 @@ The first two tests of that file cut the power of six of 32 members at the insta
 
 In all 13 runs the round committed with the 26 surviving updates, after at most 6.4 virtual seconds. The base timeout is 12.5 s. So the failed members' chunks moved as promised.
 
-In 12 of the 13, some live members lacked the seal a second after the failure. That is the exception in [Time](../docs/guarantees.md#time): a member that does not know that the round is closing sends no pings, and needs two heartbeats, here 5 s, to report a silence. If three of a group's eight members have failed, the leader needs the reports of all five others. It waits one heartbeat for them, and then seals a list without the failures that it knows.
+In 12 of the 13, some live members lacked the seal a second after the failure. That is the exception in [Timeouts](../spec/fault-handling.md#timeouts): a member that does not know that the round is closing sends no pings, and needs two heartbeats, here 5 s, to report a silence. If three of a group's eight members have failed, the leader needs the reports of all five others. It waits one heartbeat for them, and then seals a list without the failures that it knows.
 
 The 13th run failed only the check of the lists, and committed after 3.5 s, which was not examined further. The tests' limits are thus stricter than the promise. Neither they nor the product were changed.
 

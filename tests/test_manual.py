@@ -1,4 +1,4 @@
-"""The study of docs/running-a-study.md from start to finish, through the command line only, and the manual's links."""
+"""The manual's single study from start to finish, through the command line only, and the manual's links."""
 
 import hashlib
 import json

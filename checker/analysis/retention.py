@@ -1,4 +1,4 @@
-"""The models that docs/configuration.md requires the peers to retain, from the entries and the clients' scores.
+"""The models that spec/scores.md requires the peers to retain, from the entries and the clients' scores.
 
 No client sees which entry records a score. So a score counts as possibly recorded once it is sent, and as certainly
 recorded from its due round on, and the result is a lower bound.

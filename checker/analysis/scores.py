@@ -1,4 +1,4 @@
-"""An acknowledged score is never lost, no other one is served, and `log --best` follows docs/configuration.md."""
+"""An acknowledged score is never lost, no other one is served, and `log --best` follows spec/scores.md."""
 
 import math
 from collections import defaultdict

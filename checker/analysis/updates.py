@@ -22,7 +22,7 @@ DEFAULT_MAX_GROUP_SIZE = 96
 MAX_MASKED_GROUP_SIZE = 64
 # Of the kinds of one `wrong_values` fault, only `stored_chunk` and `copied_chunk` can hit a signed plain update.
 MAX_PLAIN_WITHDRAWAL_COUNT = 2
-# After repeated updates, as in docs/secure-aggregation.md.
+# After repeated updates, as in spec/repeated-updates.md.
 MAX_WEIGHT_FACTOR = 12
 MAX_RETRIED_WEIGHT_FACTOR = 68
 
@@ -74,7 +74,7 @@ def _find_blocking_members(timeline: Timeline, entry: dict[str, Any], outliers: 
 
 
 def check_outliers(timeline: Timeline, report: Report) -> None:
-    """Apply the rule of docs/configuration.md to the recorded distances."""
+    """Apply the outlier rules of spec/merge.md to the recorded distances."""
     previous_median = 0.0
     for round_number in range(1, len(timeline.members) - 1):
         entry, max_ratio = (
@@ -182,7 +182,7 @@ def count_groups(member_count: int, max_group_size: int) -> int:
 
 
 def get_min_group_updates(timeline: Timeline, entry: dict[str, Any]) -> int:
-    """Return k of docs/secure-aggregation.md."""
+    """Return k of spec/secure-sums.md."""
     member_count = len(entry["members"])
     max_group_size = timeline.studies[entry["round"]].get("max_group_size", DEFAULT_MAX_GROUP_SIZE)
     group_count = count_groups(member_count, max_group_size)
@@ -218,7 +218,7 @@ def get_max_weight_factor(previous_entry: dict[str, Any]) -> int:
 
 
 def check_contributions(timeline: Timeline, report: Report) -> None:
-    """The model and each group's masked sum have no contributor or enough, as in docs/secure-aggregation.md."""
+    """The model and each group's masked sum have no contributor or enough, as in spec/secure-sums.md."""
     submissions = index_by_update_hash(timeline, "submit")
     for round_number in range(1, len(timeline.members) - 1):
         entry, contents_by_group = timeline.entries[round_number], defaultdict(list)

@@ -1,1 +1,1 @@
-"""The checks that keep a faulty machine from changing a model. docs/guarantees.md states what they detect."""
+"""The checks that keep a faulty machine from changing a model. spec/fault-handling.md states what they detect."""
