@@ -98,6 +98,34 @@ def test_invalid_models_are_refused_and_a_trainer_only_scores(create_cluster, tm
 
 
 @pytest.mark.slow
+def test_export_verify_and_check_read_a_published_model(create_cluster, tmp_path):
+    cluster, path = create_cluster(2), tmp_path / "model.safetensors"
+    weights = compute_update(create_weights(), "local", 1)
+    model_hash = publish_weights(cluster[0], weights, path, "baseline")["model_hash"]
+    export_arguments = "export", cluster[1].path, "--model-hash", model_hash, "--output", tmp_path / "export"
+    run_json_command(*export_arguments)
+    content = safetensors.numpy.save(weights)
+    assert (tmp_path / "export").read_bytes() == content
+    stored_paths = [peer.path / "data" / "files" / model_hash for peer in cluster]
+    cluster[1].stop()
+    for stored_path in stored_paths:
+        stored_path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    with pytest.raises(HarnessError, match=r"published model 'baseline' .* is corrupt"):
+        run_json_command("verify", cluster[1].path)
+    with pytest.raises(HarnessError, match="has the SHA-256"):
+        run_json_command(*export_arguments)
+    stored_paths[1].unlink()
+    assert run_json_command("verify", cluster[1].path)["missing_file_hashes"] == [model_hash]
+    cluster[1].start()
+
+    def is_loss_reported():
+        warnings = cluster[0].request("POST", "/v1/status/check?max_age_seconds=0", timeout_seconds=60)["warnings"]
+        return "no online member has the published model 'baseline'" in str(warnings)
+
+    wait_until(is_loss_reported, "the warning")
+
+
+@pytest.mark.slow
 def test_site_without_space_keeps_training_and_deletion_frees_the_files(tmp_path):
     consortium, weights = Consortium(tmp_path, 3), create_weights(250_000)
     try:

@@ -16,7 +16,7 @@ PUBLICATION = PublishModel("baseline", hash_text("baseline"), 100)
 
 
 def list_required_files(study):
-    (index := FileIndex(study.history)).index_files(())
+    (index := FileIndex(study.history)).index_files((), study.history.state.command_state)
     return list(index.required_ids)
 
 

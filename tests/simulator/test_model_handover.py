@@ -319,7 +319,7 @@ async def stop_only_holder(study):
     holder.stop_process(loses_power=False)
     for site in others:
         damage_model(study, site)
-    await study.loop.start_task(others[0].process, others[0].peer.copy_survey.find_safe_rounds([1], 0))
+    await study.loop.start_task(others[0].process, others[0].peer.copy_survey.find_safe_copies([1], 0))
     await asyncio.sleep(10)
     return holder, others
 
@@ -448,7 +448,7 @@ def test_member_without_a_model_does_not_rely_on_reported_copies_for_a_removal()
         leaver.stop_process(loses_power=False)
         for site in others[:2]:
             damage_model(study, site)
-        await study.loop.start_task(holder.process, holder.peer.copy_survey.find_safe_rounds([1], 0))
+        await study.loop.start_task(holder.process, holder.peer.copy_survey.find_safe_copies([1], 0))
         await asyncio.sleep(10)
         for site in others[3:]:
             damage_model(study, site)
@@ -468,7 +468,7 @@ def test_acceptance_of_a_model_loss_does_not_cover_a_concurrent_removal():
         study.retire_site(destroyed)
         for site in others:
             damage_model(study, site)
-        await study.loop.start_task(others[0].process, others[0].peer.copy_survey.find_safe_rounds([1], 0))
+        await study.loop.start_task(others[0].process, others[0].peer.copy_survey.find_safe_copies([1], 0))
         await asyncio.sleep(10)
         changes = [RemoveMember(site.name, site.key) for site in (holder, destroyed)]
         removals = [asyncio.ensure_future(apply_change(study, change)) for change in changes]

@@ -8,7 +8,9 @@ import msgspec
 import pytest
 
 from simulator import operators
+from swarmledger.api.warnings import scores
 from swarmledger.archive import file_replication
+from swarmledger.archive.maintenance import DiskMaintenance
 from swarmledger.ledger.governance import AddMember, RemoveMember, SetSettings
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.approvals import propose_change, withdraw_approval
@@ -18,7 +20,7 @@ from swarmledger.storage.shared_files import get_file_name, store_content
 from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_full_round, wait_for_more_rounds, wait_until
 from tests.simulator.test_catch_up import intercept_requests
-from tests.simulator.test_model_handover import replace_disk, start_join
+from tests.simulator.test_model_handover import replace_disk, run_check, start_join
 
 CONTENT = random.Random(0).randbytes(1_000_001)
 FILE_ID = FileId(hashlib.sha256(CONTENT).digest(), len(CONTENT))
@@ -197,3 +199,78 @@ def test_only_the_file_of_a_withdrawn_proposal_is_pruned(is_applied):
         assert [len(site.disk.list_files("files")) for site in study.sites] == [is_applied] * 3
 
     assert_scenario_passes(run_scenario, 3)
+
+
+def damage_file(site):
+    inode = site.disk.files[get_file_name(FILE_ID)]
+    inode.data = inode.data[:-1] + bytes([inode.data[-1] ^ 1])
+    inode.synced = inode.data, inode.size
+
+
+async def distribute_file(study):
+    await wait_for_more_rounds(study, 2)
+    await upload_file(study, study.sites[0])
+    await apply_change(study, CHANGE)
+    await wait_until(study, lambda: all(map(holds_file, study.sites)), "a copy at every site")
+
+
+@pytest.fixture
+def disable_scrub(monkeypatch):
+    monkeypatch.setattr(DiskMaintenance, "_scrub_model", lambda maintenance: asyncio.sleep(0))
+
+
+@pytest.mark.parametrize("operation", ["check", "new_disk", "removal"])
+def test_damaged_copy_permits_no_erasure(operation, disable_scrub, monkeypatch):
+    monkeypatch.setattr(scores, "check_score_drop", lambda history: ())
+
+    async def run_scenario(study):
+        await distribute_file(study)
+        damaged, erased, _ = study.sites
+        blocked_sites = block_downloads(study, [damaged, erased])
+        damage_file(damaged)
+        if operation == "check":
+            assert await run_check(study, erased) == ["under_replicated"]
+            blocked_sites.clear()
+            await asyncio.sleep(30)
+            assert await run_check(study, erased) == []
+        else:
+            if operation == "new_disk":
+                replace_disk(study, erased)
+                completion = wait_until(study, lambda: erased.peer.replica.voter.is_trusted, "the new disk's vote")
+            else:
+                completion = apply_change(study, RemoveMember(erased.name, erased.key))
+            task = asyncio.ensure_future(completion)
+            await asyncio.sleep(30)
+            assert not task.done()
+            blocked_sites.clear()
+            await task
+        await wait_until(study, lambda: holds_file(damaged), "the repair")
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_removal_of_the_only_holder_needs_the_acceptance_of_the_loss(disable_scrub):
+    async def run_scenario(study):
+        await distribute_file(study)
+        holder, *others = study.sites
+        holder.stop_process(loses_power=False)
+        for site in others:
+            damage_file(site)
+        removal = asyncio.ensure_future(apply_change(study, change := RemoveMember(holder.name, holder.key)))
+        await asyncio.sleep(40)
+        assert not removal.done()
+        for site in others:
+            site.peer.removal_readiness.accept_model_loss(change)
+        await removal
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_scrub_repairs_a_damaged_file():
+    async def run_scenario(study):
+        await distribute_file(study)
+        damage_file(site := study.sites[0])
+        files, name = site.disk.files, get_file_name(FILE_ID)
+        await wait_until(study, lambda: name in files and files[name].data == CONTENT, "the repair")
+
+    assert_scenario_passes(run_scenario, 3, retention={"keep_last": 1})

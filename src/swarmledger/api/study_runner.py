@@ -382,10 +382,14 @@ def _read_suspension(site: Site) -> StudySummary | None:
 
 def _is_needed_by_member(peer: Peer) -> bool:
     """Return whether an online member is still downloading from a finished study."""
-    state = peer.history.state
+    state, prefixes = peer.history.state, set(peer.data.files.list_held_prefixes())
     return state.is_finished and any(
         key in state.members
-        and (seen.status.model_round < state.round or decode_missing_rounds(seen.progress.missing_rounds, state.round))
+        and (
+            seen.status.model_round < state.round
+            or decode_missing_rounds(seen.progress.missing_rounds, state.round)
+            or not prefixes.issubset(seen.status.file_prefixes)
+        )
         for key, seen in peer.replica.detector.online.items()
     )
 

@@ -6,6 +6,7 @@ import math
 from swarmledger.archive.copy_survey import CopySurvey
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.history import History
+from swarmledger.protocol.model_copy_count import CopyId
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job
 from swarmledger.storage.database import Database
@@ -54,16 +55,16 @@ class ModelEviction:
     async def _evict_models(self, max_count: int) -> None:
         retained, majority = self._history.retained.model_hashes, self._history.state.members.majority
         held_rounds = [number for number in retained if number not in self._store.missing]
-        surplus_rounds, _ = await self._survey.find_safe_rounds(held_rounds, math.inf, majority + 1)
+        surplus_rounds, _ = await self._survey.find_safe_copies(held_rounds, math.inf, majority + 1)
         rounds: dict[bytes, int] = {}
-        for number in sorted(surplus_rounds & retained.keys()):
+        for number in sorted(item for item in retained if item in surplus_rounds):
             if len(rounds) < max_count and self._store.withdraw_model(retained[number]):
                 rounds[retained[number]] = number
         started_at, is_verifying = self._context.get_time(), bool(rounds)
-        safe_rounds: set[int] = set()
+        safe_rounds: set[CopyId] = set()
         while is_verifying:
             age_seconds = self._context.get_time() - started_at
-            safe_rounds, is_verifying = await self._survey.find_safe_rounds(rounds.values(), age_seconds)
+            safe_rounds, is_verifying = await self._survey.find_safe_copies(rounds.values(), age_seconds)
         for model_hash, round_number in rounds.items():
             if round_number in safe_rounds:
                 logger.warning("the disk is full: deleting the model of round %d, which a majority holds", round_number)

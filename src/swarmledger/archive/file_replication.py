@@ -80,7 +80,7 @@ class FileReplication:
     def index_files(self, proposals: Mapping[bytes, Proposal]) -> None:
         """`proposals` must be a new object after each change of the history."""
         if proposals is not self._indexed_proposals:
-            self.index.index_files(proposals.values())
+            self.index.index_files(proposals.values(), self._history.state.command_state)
             self._indexed_proposals = proposals
 
     def list_missing_files(self) -> list[FileId]:
@@ -105,10 +105,27 @@ class FileReplication:
     def lacks_settings_file(self) -> bool:
         return any(item not in self.store.manifests for item in list_settings_files(self._history.state.settings))
 
-    def is_awaiting_copy(self) -> bool:
-        """Return whether this peer can still fetch a file that fewer than a majority of the members hold."""
+    def classify_missing_files(self) -> tuple[list[FileId], bool]:
+        """Return the fetchable files that a majority of the members reports, and whether another one may be fetched.
+
+        Only the entries before a checkpoint name the earlier code, so without them any unknown file counts.
+        """
         majority = self._history.state.members.majority
-        return any(0 < self.count_copies(file_id) < majority for file_id in self.list_fetchable_files())
+        copy_counts = {file_id: self.count_copies(file_id) for file_id in self.list_fetchable_files()}
+        has_others = any(0 < copy_count < majority for copy_count in copy_counts.values())
+        if not self._history.is_complete:
+            prefixes = {file_id.prefix for file_id in self.index.required_ids}
+            has_others |= any(
+                not prefixes.issuperset(seen.status.file_prefixes) for seen in self._get_online().values()
+            )
+        return [file_id for file_id, copy_count in copy_counts.items() if copy_count >= majority], has_others
+
+    def find_endangered_hashes(self, leaver: Key) -> set[bytes]:
+        """Return the hashes of the retained files that no online peer holds, if `leaver` is offline and so may."""
+        if leaver in self._get_online():
+            return set()
+        file_ids = (item for item in self.list_missing_files() if item in self.index.retained_ids)
+        return {file_id.content_hash for file_id in file_ids if not self.list_holders(file_id)}
 
     async def count_missing_bytes(self, file_id: FileId) -> int:
         """Return how much more free space a published model needs. It has the size of the rounds' models."""

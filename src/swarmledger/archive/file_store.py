@@ -4,6 +4,7 @@ The manifest of a held file has the digest of each chunk. Every read is checked 
 """
 
 import asyncio
+import contextlib
 import functools
 import hashlib
 import logging
@@ -116,6 +117,8 @@ class FileStore:
 
         def read_batch() -> list[EncodedChunk]:
             file = self.disk.open_file(get_file_name(file_id))
+            if (byte_count := file.get_size()) != file_id.byte_count:
+                raise OSError(f"it has {byte_count} bytes, expected {file_id.byte_count}")
             buffers = [file.read(index * CHUNK_BYTES, CHUNK_BYTES) for index in indices]
             return list(map(EncodedChunk, buffers, hash_chunks(buffers)))
 
@@ -137,6 +140,12 @@ class FileStore:
         for start in indices[::BATCH_SIZE]:
             chunks = await self.read_chunks(file_id, indices[start : start + BATCH_SIZE])
             yield b"".join(chunk.data for chunk in chunks)
+
+    async def verify_file(self, file_id: FileId) -> None:
+        """Read the whole file. It is still held afterwards only if it is intact."""
+        with contextlib.suppress(MissingFileError):
+            async for _ in self.iterate_content(file_id):
+                pass
 
     async def prune_files(self, required_ids: Collection[FileId]) -> None:
         """Remove what was not required at the previous call either, and has not been stored again since then."""

@@ -4,8 +4,10 @@ import asyncio
 import random
 from collections.abc import Callable
 
+from swarmledger.archive.file_store import FileStore
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.history import History
+from swarmledger.ledger.shared_files import FileId
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job
 from swarmledger.storage.database import Database
@@ -26,6 +28,7 @@ class DiskMaintenance:
         self,
         history: History,
         store: ModelStore,
+        file_store: FileStore,
         database: Database,
         context: TaskContext,
         is_space_reserved: Callable[[], bool],
@@ -36,6 +39,7 @@ class DiskMaintenance:
         self.stored_lost_hashes = frozenset(database.read_value(LOST_MODELS_NAME, list[bytes]) or ())
         self._history = history
         self._store = store
+        self._file_store = file_store
         self._database = database
         self._context = context
         self._is_space_reserved = is_space_reserved
@@ -50,7 +54,7 @@ class DiskMaintenance:
         self._snapshot_job = Job(context.tasks)
         min_seconds, max_seconds = SCRUB_INTERVAL_RANGE_SECONDS
         self._scrub_seconds = min(min_seconds + store.files.layout.file_size / SCRUB_BYTES_PER_SECOND, max_seconds)
-        self._scrub_queue: list[bytes] = []
+        self._scrub_queue: list[bytes | FileId] = []
         self._scrub_job.delay(self._scrub_seconds)
 
     @property
@@ -111,13 +115,17 @@ class DiskMaintenance:
         self._store.files.remove_partial(_PROBE_NAME)
 
     async def _scrub_model(self) -> None:
-        held = self._store.held
+        """The shared files take their turns with the models."""
+        held: dict[bytes | FileId, None] = dict.fromkeys([*self._store.held, *self._file_store.manifests])
         self._scrub_queue = [value for value in self._scrub_queue if value in held]
         if not self._scrub_queue:
             # In a fixed order, a peer that restarts often would never reach the last models.
             self._scrub_queue = random.Random(self._context.runtime.get_wall_time()).sample(list(held), len(held))
         if self._scrub_queue:
-            await asyncio.shield(self._store.verify_model(self._scrub_queue.pop()))
+            if isinstance(item := self._scrub_queue.pop(), FileId):
+                await self._file_store.verify_file(item)
+            else:
+                await asyncio.shield(self._store.verify_model(item))
 
     async def _store_lost_hashes(self, lost_hashes: frozenset[bytes]) -> None:
         await self._context.runtime.run_blocking(lambda: self._database.write({LOST_MODELS_NAME: sorted(lost_hashes)}))

@@ -7,6 +7,9 @@ lacks. The leader waits until a majority of the next members reports each, and c
 |---|---|
 | Verified | Each is safe without the leavers, held by no online peer, or accepted as lost. |
 | Accepted | Each that the leaver may hold and no majority does is accepted as lost. A joiner cannot accept a loss. |
+
+The peer reads its shared files too, and the leader counts only the files of the peers that report Verified. A file that
+only an offline leaver may hold needs the same acceptance as a model.
 """
 
 import dataclasses
@@ -14,11 +17,12 @@ from collections.abc import Callable, Set
 
 from swarmledger.archive.copy_survey import CopySurvey
 from swarmledger.archive.copy_verifier import CopyVerifier
+from swarmledger.archive.file_replication import FileReplication
 from swarmledger.archive.model_copies import ModelCopyTracker
 from swarmledger.ledger.governance import Change, RemoveMember, ReplaceMember
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.model_copy_count import decode_round_set
+from swarmledger.protocol.model_copy_count import CopyId
 from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.protocol.reports import get_proposal_prefix
 from swarmledger.runtime.context import TaskContext
@@ -28,9 +32,9 @@ from swarmledger.tuning import HEARTBEATS_PER_TIMEOUT
 @dataclasses.dataclass
 class _Verification:
     started_at: float
-    unread_rounds: set[int]
+    unread_ids: list[CopyId]
     """Of those that were held at `started_at`. A later copy was verified when it arrived."""
-    safe_rounds: set[int] = dataclasses.field(default_factory=set)
+    safe_rounds: set[CopyId] = dataclasses.field(default_factory=set)
 
 
 class RemovalReadiness:
@@ -41,6 +45,7 @@ class RemovalReadiness:
         key: Key,
         history: History,
         replicas: ModelCopyTracker,
+        files: FileReplication,
         verifier: CopyVerifier,
         survey: CopySurvey,
         get_pending: Callable[[], PendingProposals],
@@ -49,30 +54,34 @@ class RemovalReadiness:
         self._key = key
         self._history = history
         self._replicas = replicas
+        self._files = files
         self._verifier = verifier
         self._survey = survey
         self._get_pending = get_pending
         self._context = context
         self._job = context.create_job()
         self._removals: dict[bytes, RemoveMember | ReplaceMember] = {}
-        self._verification = _Verification(0.0, set())
+        self._verification = _Verification(0.0, [])
         self._accepted_losses: list[tuple[Change, set[bytes]]] = []
 
     def accept_model_loss(self, change: Change) -> None:
-        """Let `change` ignore the models that only its leaver may hold now.
+        """Let `change` ignore the models and shared files that only its leaver may hold now.
 
         The acceptance ends with this site's approval, and at a restart.
         """
         if isinstance(change, RemoveMember | ReplaceMember):
-            self._accepted_losses.append((change, self._replicas.find_hashes_without_other_holder(change.key)))
+            model_hashes = self._replicas.find_hashes_without_other_holder(change.key)
+            self._accepted_losses.append((change, model_hashes | self._files.find_endangered_hashes(change.key)))
 
     def list_verified_prefixes(self) -> tuple[bytes, ...]:
         return self._list_prefixes(lambda _, accepted_hashes: not any(self._find_unsafe_rounds(accepted_hashes)))
 
     def list_accepted_prefixes(self) -> tuple[bytes, ...]:
-        return self._list_prefixes(
-            lambda leaver, hashes: hashes >= set(self._replicas.find_endangered_models(leaver).values())
-        )
+        def is_loss_accepted(leaver: Key, accepted_hashes: Set[bytes]) -> bool:
+            model_hashes = self._replicas.find_endangered_models(leaver).values()
+            return accepted_hashes >= {*model_hashes, *self._files.find_endangered_hashes(leaver)}
+
+        return self._list_prefixes(is_loss_accepted)
 
     def follow_approvals(self) -> None:
         """Call it in every step. Each newly approved removal restarts the verification."""
@@ -89,16 +98,17 @@ class RemovalReadiness:
             if isinstance(proposal.change, RemoveMember | ReplaceMember) and proposal.change.key != self._key
         }
         if self._removals.keys() - previous_ids:
-            self._verification = _Verification(self._context.get_time(), set(self._list_held_rounds()))
+            held_rounds = self._replicas.list_held_rounds(self._history.state.round)
+            self._verification = _Verification(self._context.get_time(), [*held_rounds, *self._files.store.manifests])
         if self._removals and self._job.is_idle:
             unsafe_rounds, _ = self._find_unsafe_rounds()
-            if self._verification.unread_rounds or unsafe_rounds:
-                self._job.start(self._verify_rounds(self._verification, unsafe_rounds))
+            if self._verification.unread_ids or unsafe_rounds:
+                self._job.start(self._verify_copies(self._verification, unsafe_rounds))
                 self._job.delay(self._context.get_timeout_seconds() / HEARTBEATS_PER_TIMEOUT)
 
     def _list_prefixes(self, is_ready: Callable[[Key, Set[bytes]], bool]) -> tuple[bytes, ...]:
         """`is_ready` gets a leaver, and the hashes of the models whose loss is accepted for its removal."""
-        if self._verification.unread_rounds:
+        if self._verification.unread_ids:
             return ()
         return tuple(
             get_proposal_prefix(proposal_id)
@@ -107,9 +117,6 @@ class RemovalReadiness:
                 change.key, {value for item, hashes in self._accepted_losses if item == change for value in hashes}
             )
         )
-
-    def _list_held_rounds(self) -> list[int]:
-        return self._replicas.list_held_rounds(self._history.state.round)
 
     def _find_unsafe_rounds(self, accepted_hashes: Set[bytes] = frozenset()) -> tuple[list[int], bool]:
         """Return the missing rounds that await a survey, and whether another awaits its download.
@@ -120,13 +127,14 @@ class RemovalReadiness:
         replicated_rounds, has_others = self._replicas.classify_missing_rounds(last_round, accepted_hashes)
         return [number for number in replicated_rounds if number not in self._verification.safe_rounds], has_others
 
-    async def _verify_rounds(self, verification: _Verification, unsafe_rounds: list[int]) -> None:
+    async def _verify_copies(self, verification: _Verification, unsafe_rounds: list[int]) -> None:
         max_age_seconds = self._context.get_time() - verification.started_at
-        if verification.unread_rounds:
-            reply = await self._verifier.confirm_copies(sorted(verification.unread_rounds), max_age_seconds)
-            verification.unread_rounds.difference_update(decode_round_set(reply.rounds, self._history.state.round))
-            verification.unread_rounds.intersection_update(self._list_held_rounds())
+        if verification.unread_ids:
+            confirmed_ids, _ = await self._verifier.confirm_copies(verification.unread_ids, max_age_seconds)
+            verification.unread_ids = [
+                item for item in verification.unread_ids if item not in confirmed_ids and self._verifier.has_copy(item)
+            ]
         else:
             leavers = [change.key for change in self._removals.values()]
-            safe_rounds, _ = await self._survey.find_safe_rounds(unsafe_rounds, max_age_seconds, excluded_keys=leavers)
+            safe_rounds, _ = await self._survey.find_safe_copies(unsafe_rounds, max_age_seconds, excluded_keys=leavers)
             verification.safe_rounds |= safe_rounds

@@ -79,7 +79,7 @@ def log_command(
 @click.command("export")
 @site_argument
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="Default: the newest round on this site's disk.")
-@click.option("--model-hash", help="Export the stored model with this SHA-256, even if the site lacks its entry.")
+@click.option("--model-hash", help="Export the stored or published model with this SHA-256, even without its entry.")
 @click.option("--output", "output_path", type=OUTPUT_FILE, required=True, help="The file or new directory to write.")
 @click.option("--max-shard-gb", type=NumberRange(1e-9, 1e6), help="Write a directory of Hugging Face shards.")
 @json_option
@@ -112,10 +112,12 @@ def export_command(
             )
             advance = stack.enter_context(show_progress("Exporting the model", layout.file_size))
             if round_number is None:
-                model = reader.open_stored_model(model_hash or "", lambda block: advance(write_block(block)))
+                stored_hash = reader.read_stored_model(model_hash or "", lambda block: advance(write_block(block)))
             else:
-                model = reader.open_round_model(round_number, lambda block: advance(write_block(block)))
-    result = {"round": round_number, "model_hash": model.model_hash.hex(), "output": str(output_path)}
+                stored_hash = reader.open_round_model(
+                    round_number, lambda block: advance(write_block(block))
+                ).model_hash
+    result = {"round": round_number, "model_hash": stored_hash.hex(), "output": str(output_path)}
     subject = "the model" if round_number is None else f"round {round_number}"
     hash_name = "SHA-256" if max_shard_gb is None else "model hash"
     print_result(result, as_json, f"Wrote {subject} to {output_path}, {hash_name} {result['model_hash']}")

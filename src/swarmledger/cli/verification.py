@@ -20,7 +20,7 @@ from swarmledger.site.founding import check_study_id
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.studies import has_genesis, list_founded_paths
-from swarmledger.site.verification import verify_ledger
+from swarmledger.site.verification import verify_ledger, verify_shared_files
 from swarmledger.text import format_list
 
 
@@ -33,7 +33,7 @@ from swarmledger.text import format_list
 def verify_command(
     site_directory: Path | None, bundle_path: Path | None, model_path: Path | None, study_id: str | None, as_json: bool
 ) -> None:
-    """Verify a site's hash chain, certificates and stored models, also of a consortium's studies, or a bundle."""
+    """Verify a site's hash chain, certificates, models and code, also of a consortium's studies, or a bundle."""
     if bundle_path is not None:
         expected_id = _read_study_id(site_directory) if study_id is None else study_id
         _verify_bundle_file(bundle_path, model_path, expected_id, as_json)
@@ -95,6 +95,11 @@ def _verify_site(site: Site, study_id: str | None, as_json: bool) -> None:
             if rounds := item.get("missing_model_rounds"):
                 subject = f"these retained rounds of {name}" if name else "these retained rounds"
                 print_line(f"This site lacks the models of {subject}: {format_list(rounds[::-1])}")
+            if hashes := item.get("missing_file_hashes"):
+                subject = (
+                    f"published models or code archives of {name}" if name else "published models or code archives"
+                )
+                print_line(f"This site lacks these {subject}: {format_list(hashes)}")
     if result["problems"]:
         raise SwarmLedgerError(f"verification failed: {format_list(result['problems'])}")
 
@@ -137,7 +142,8 @@ def _verify_directory(site: Site, study_id: str | None) -> dict[str, Any]:
         except SwarmLedgerError as error:
             problems.append(str(error))
         report = verify_stored_models(reader)
-    problems += report.errors.values()
+        file_errors, missing_file_hashes = verify_shared_files(reader)
+    problems += [*report.errors.values(), *file_errors]
     if not (report.valid_hashes or report.errors or (site.path / DELETED_NAME).exists()):
         problems.append(f"{site.data_path} holds no model; `swarmledger run` downloads them from the other members")
     stored_rounds = reader.list_retained_rounds([*report.valid_hashes, *report.errors])
@@ -154,6 +160,7 @@ def _verify_directory(site: Site, study_id: str | None) -> dict[str, Any]:
         "verified_model_count": len(report.valid_hashes),
         "is_valid": not problems,
         "missing_model_rounds": missing_rounds,
+        **({"missing_file_hashes": [value.hex() for value in missing_file_hashes]} if missing_file_hashes else {}),
         "problems": problems,
     }
 

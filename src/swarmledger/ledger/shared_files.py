@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from swarmledger.ledger.code import find_proposed_code
 from swarmledger.ledger.commands.model_records import PublishedModel
+from swarmledger.ledger.commands.records import CommandState
 from swarmledger.ledger.governance import Proposal
 from swarmledger.ledger.history import History
 from swarmledger.ledger.settings import StudyCode, StudySettings
@@ -44,14 +45,16 @@ class FileIndex:
     def __init__(self, history: History) -> None:
         self.current_ids: dict[FileId, None] = {}
         """Those of the settings in effect and of the open proposals."""
+        self.retained_ids: dict[FileId, None] = {}
+        """`model_ids`, and those of the current and all earlier settings, so that every round can be reproduced."""
         self.required_ids: dict[FileId, None] = {}
-        """Also `model_ids`, and those of earlier settings, so that every round can be reproduced."""
+        """`current_ids` and `retained_ids`."""
         self.model_ids: dict[FileId, None] = {}
         """Those of the published models."""
         self._history = history
         self._earlier_ids: dict[int, list[FileId]] = {}
 
-    def index_files(self, proposals: Iterable[Proposal]) -> None:
+    def index_files(self, proposals: Iterable[Proposal], command_state: CommandState) -> None:
         """Call this after each change of the history or of the open `proposals`."""
         history, settings = self._history, self._history.state.settings
         for round_number in history.settings_rounds:
@@ -59,7 +62,16 @@ class FileIndex:
                 self._earlier_ids[round_number] = list_settings_files(history.get_settings(round_number))
         proposed_codes = filter(None, (find_proposed_code(settings, proposal.change) for proposal in proposals))
         self.current_ids = dict.fromkeys([*list_settings_files(settings), *map(get_archive_id, proposed_codes)])
-        models = history.state.command_state.published_models
-        self.model_ids = {get_model_id(model): None for model in models if not model.is_retracted}
+        self.model_ids = {get_model_id(item): None for item in command_state.published_models if not item.is_retracted}
         earlier_ids = {item: None for items in self._earlier_ids.values() for item in items}
-        self.required_ids = self.current_ids | earlier_ids | self.model_ids
+        self.retained_ids = dict.fromkeys(list_settings_files(settings)) | earlier_ids | self.model_ids
+        self.required_ids = self.current_ids | self.retained_ids
+
+
+def describe_file(content_hash: bytes, command_state: CommandState) -> str:
+    names = [model.name for model in command_state.published_models if model.model_hash == content_hash]
+    return (
+        f"the published model {names[-1]!r} ({content_hash.hex()})"
+        if names
+        else f"the code archive {content_hash.hex()}"
+    )

@@ -151,6 +151,7 @@ class Peer:
         self.maintenance = DiskMaintenance(
             history,
             self.store,
+            self.data.files.store,
             stored.database,
             context,
             lambda: self.data.is_space_reserved,
@@ -158,13 +159,20 @@ class Peer:
         self.model_replicas: ModelCopyTracker = ModelCopyTracker(
             signer.key, history, self.store, lambda: detector.online, self.maintenance.stored_lost_hashes
         )
-        verifier = CopyVerifier(history, stored.database, self.store, context)
+        verifier = CopyVerifier(history, stored.database, self.store, self.data.files.store, context)
         self.copy_survey = CopySurvey(signer.key, history, verifier, rpc, replica.environment.has_route, context)
         self.model_handover: ModelHandover = ModelHandover(
-            signer.key, history, self.model_replicas, self.copy_survey, lambda: self.pending, context
+            signer.key, history, self.model_replicas, self.data.files, self.copy_survey, lambda: self.pending, context
         )
         self.removal_readiness: RemovalReadiness = RemovalReadiness(
-            signer.key, history, self.model_replicas, verifier, self.copy_survey, lambda: self.pending, context
+            signer.key,
+            history,
+            self.model_replicas,
+            self.data.files,
+            verifier,
+            self.copy_survey,
+            lambda: self.pending,
+            context,
         )
         self._eviction = ModelEviction(history, stored.database, self.store, self.copy_survey, context)
         self.backfill = Backfill(
@@ -289,7 +297,6 @@ class Peer:
 
     def _may_claim_incarnation(self, incarnation: bytes) -> bool:
         has_records = not self.history.state.needs_import or self.key not in self.history.state.members
-        has_records = has_records and not self.data.files.is_awaiting_copy()
         return self.model_handover.may_claim_incarnation(incarnation) and has_records
 
     def _run_step(self, lag_seconds: float | None) -> StepResult:

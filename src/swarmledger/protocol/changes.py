@@ -113,7 +113,7 @@ def _select_changes(
                     raise LedgerError("a majority of the next members has not stored the model")
                 _check_readiness(state, proposal_id, proposal.change, next_configuration.members, online)
                 _check_reachability(pending, next_configuration.members, online)
-            _check_files(proposal.change, configuration, next_configuration, online)
+            _check_files(proposal_id, proposal.change, configuration, next_configuration, online)
         except LedgerError as error:
             reasons[proposal_id] = str(error)
             waiting_ids.append(proposal_id)
@@ -216,19 +216,29 @@ def _check_readiness(
         if min(verified_count, accepting_count) < members.majority:
             raise LedgerError(
                 "a majority of the next members has not verified all retained models yet; if no other member has "
-                f"them, start {change.name!r}, or repeat the command with --accept-model-loss at a majority; a member "
-                "that lacks models may need disk space"
+                f"them or a shared file, start {change.name!r}, or repeat the command with --accept-model-loss at a "
+                "majority; a member that lacks models may need disk space"
             )
 
 
 def _check_files(
-    change: Change, configuration: Configuration, next_configuration: Configuration, online: Mapping[Key, Status]
+    proposal_id: bytes,
+    change: Change,
+    configuration: Configuration,
+    next_configuration: Configuration,
+    online: Mapping[Key, Status],
 ) -> None:
-    """A file that no online member holds delays no change of the members, which could not lose it."""
+    """A file that no online member holds delays no change of the members, which could not lose it.
+
+    A removal counts only the copies that were read after its approval.
+    """
     new_ids = set(list_settings_files(next_configuration.settings)) - set(list_settings_files(configuration.settings))
     prefixes, members = {file_id.prefix for file_id in new_ids}, next_configuration.members
     if isinstance(change, MembershipChange):
         prefixes = {item for key in online if key in configuration.members for item in online[key].file_prefixes}
+    if isinstance(change, RemoveMember | ReplaceMember):
+        removal_prefix = get_proposal_prefix(proposal_id)
+        online = {key: status for key, status in online.items() if removal_prefix in status.verified_removal_prefixes}
     for prefix in prefixes:
         if sum(key in members and prefix in status.file_prefixes for key, status in online.items()) < members.majority:
             raise LedgerError("a majority of the next members has not stored the code or a published model yet")

@@ -13,12 +13,16 @@ from collections.abc import Collection, Iterable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmledger.ledger.shared_files import FileId
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.reports import ModelCopyCount
 
 _HELD, _MISSING, _UNKNOWN = range(3)
+
+CopyId = int | FileId
+"""What a member can confirm a copy of: a round, with its entry and its retained model, or a shared file."""
 
 
 class ModelCopyState(enum.IntEnum):
@@ -58,15 +62,16 @@ def decode_missing_rounds(encoded: bytes, last_round: int) -> set[int]:
     return set(np.flatnonzero(decode_rounds(encoded, last_round) == _MISSING).tolist())
 
 
-def encode_round_set(rounds: Collection[int]) -> bytes:
+def encode_copy_ids(copy_ids: Collection[CopyId]) -> tuple[bytes, tuple[FileId, ...]]:
+    """Return the encoded rounds and the sorted files, so that equal sets have equal results."""
+    rounds = [item for item in copy_ids if isinstance(item, int)]
     flags = np.zeros(max(rounds, default=-1) + 1, np.uint8)
-    flags[list(rounds)] = 1
-    return zlib.compress(flags.tobytes())
+    flags[rounds] = 1
+    return zlib.compress(flags.tobytes()), tuple(sorted({item for item in copy_ids if isinstance(item, FileId)}))
 
 
-def decode_round_set(encoded: bytes, last_round: int) -> list[int]:
-    rounds: list[int] = decode_rounds(encoded, last_round).nonzero()[0].tolist()
-    return rounds
+def decode_copy_ids(encoded_rounds: bytes, file_ids: Iterable[FileId], last_round: int) -> list[CopyId]:
+    return [*decode_rounds(encoded_rounds, last_round).nonzero()[0].tolist(), *dict.fromkeys(file_ids)]
 
 
 def classify_missing_rounds(report: bytes, count: ModelCopyCount | None, last_round: int) -> tuple[list[int], bool]:

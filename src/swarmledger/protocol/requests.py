@@ -84,12 +84,13 @@ ConsortiumRequest = DraftRequest | ResumeRequest
 class ModelCopiesRequest(Record, frozen=True, tag=40):
     """Asks a member which of `rounds` it holds, with an entry and a model that it read at most this long ago.
 
-    `rounds` is a result of `encode_round_set`.
+    `rounds` and `file_ids` are the result of `encode_copy_ids`.
     """
 
     rounds: bytes
     max_age_seconds: float
     membership_hash: bytes
+    file_ids: tuple[FileId, ...] = ()
 
 
 class ModelSurveyRequest(Record, frozen=True, tag=41):
@@ -100,13 +101,15 @@ class ModelSurveyRequest(Record, frozen=True, tag=41):
     min_copy_count: int
     excluded_keys: tuple[Key, ...] = ()
     """The members whose copies do not count."""
+    file_ids: tuple[FileId, ...] = ()
 
 
 class ModelCopiesReply(Record, frozen=True):
-    """While `is_verifying`, a later request may confirm further rounds."""
+    """While `is_verifying`, a later request may confirm further rounds and files."""
 
     rounds: bytes
     is_verifying: bool
+    file_ids: tuple[FileId, ...] = ()
 
 
 class RoundChunkRequest(Record, frozen=True, tag=21):

@@ -37,6 +37,7 @@ from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import create_history, load_history, replay_entries
 from swarmledger.storage.last_vote import is_original_directory
 from swarmledger.storage.models import LOST_MODELS_NAME, ModelFiles, StoredModel, create_layout
+from swarmledger.storage.shared_files import list_stored_hashes, read_stored_file
 from swarmledger.storage.votes import lacks_last_vote, read_voter
 
 _NO_LEDGER_ERROR = "the data directory has no ledger: its database is missing or empty"
@@ -216,12 +217,20 @@ class SiteReader:
         alternative = f"the newest one is of round {stored_rounds[-1]}" if stored_rounds else "it has no model"
         raise SwarmLedgerError(f"this site has not downloaded the model of round {round_number} yet; {alternative}")
 
-    def open_stored_model(self, hex_hash: str, on_block: Callable[[bytes], object]) -> StoredModel:
-        """The same for a model file that needs no entry. A backup may have copied the database before the file."""
+    def read_stored_model(self, hex_hash: str, on_block: Callable[[bytes], object]) -> bytes:
+        """The same for a published model, or a model file without an entry, and return its hash.
+
+        A backup may have copied the database before the file.
+        """
+        published_hashes = {model.model_hash for model in self.command_state.published_models}
+        for content_hash in published_hashes.intersection(list_stored_hashes(self.disk)):
+            if content_hash.hex() == hex_hash.lower():
+                read_stored_file(self.disk, content_hash, on_block)
+                return content_hash
         model_hash = next((value for value in self.models.list_models() if value.hex() == hex_hash.lower()), None)
         if model_hash is None:
             raise SwarmLedgerError(f"{self.site.data_path} has no model with the hash {hex_hash!r}")
-        return self.models.open_model(model_hash, on_block)
+        return self.models.open_model(model_hash, on_block).model_hash
 
     def list_retained_rounds(self, model_hashes: Iterable[bytes]) -> list[int]:
         """Return the retained rounds whose model is one of `model_hashes`, in ascending order."""

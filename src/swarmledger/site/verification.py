@@ -1,14 +1,17 @@
-"""Offline verification of a site's entries and models."""
+"""Offline verification of a site's entries, models and shared files."""
 
 import dataclasses
 
+from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.encoding import LedgerError, hash_value
+from swarmledger.ledger.shared_files import FileIndex, describe_file
 from swarmledger.ledger.state import create_initial_state
 from swarmledger.site.entry_verification import verify_entries
 from swarmledger.site.model_file import ProgressCallback, ignore_progress
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.results import list_result_decisions, verify_decisions
 from swarmledger.storage.models import CorruptModelError
+from swarmledger.storage.shared_files import list_stored_hashes, read_stored_file
 
 
 @dataclasses.dataclass
@@ -40,3 +43,20 @@ def verify_models(reader: SiteReader, on_progress: ProgressCallback = ignore_pro
         except OSError as error:
             report.errors[model_hash] = f"cannot read the model {model_hash.hex()}: {error.strerror}"
     return report
+
+
+def verify_shared_files(reader: SiteReader) -> tuple[list[str], list[bytes]]:
+    """Return the errors of the stored files, and the hashes of the retained files that the site lacks."""
+    errors, stored_hashes = list[str](), set[bytes]()
+    for content_hash in list_stored_hashes(reader.disk):
+        try:
+            read_stored_file(reader.disk, content_hash, len)
+        except FileNotFoundError:
+            # A running peer has pruned the file since it was listed.
+            continue
+        except (OSError, SwarmLedgerError) as error:
+            errors.append(f"{describe_file(content_hash, reader.command_state)} is corrupt or unreadable: {error}")
+        stored_hashes.add(content_hash)
+    index = FileIndex(reader.history)
+    index.index_files((), reader.command_state)
+    return errors, sorted({file_id.content_hash for file_id in index.retained_ids} - stored_hashes)

@@ -1,12 +1,16 @@
 """The directory files/, which has each shared file under its SHA-256. A file gets that name once it is durable."""
 
 import hashlib
+import re
 import secrets
+from collections.abc import Callable
 
+from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.storage.disk import Disk
 
 DIRECTORY = "files"
+_BLOCK_BYTES = 2**20
 
 
 def get_file_name(file_id: FileId) -> str:
@@ -35,3 +39,18 @@ def store_content(disk: Disk, content: bytes) -> None:
     partial_name = get_partial_name(file_id, secrets.token_bytes(8))
     disk.open_file(partial_name, create=True).write(0, content)
     install_file(disk, partial_name, file_id)
+
+
+def list_stored_hashes(disk: Disk) -> list[bytes]:
+    return [bytes.fromhex(name) for name in sorted(disk.list_files(DIRECTORY)) if re.fullmatch("[0-9a-f]{64}", name)]
+
+
+def read_stored_file(disk: Disk, content_hash: bytes, on_block: Callable[[bytes], object]) -> None:
+    """Pass all bytes of a file to `on_block`, and then raise if they do not have `content_hash`."""
+    name, digest = f"{DIRECTORY}/{content_hash.hex()}", hashlib.sha256()
+    file = disk.open_file(name)
+    for offset in range(0, file.get_size(), _BLOCK_BYTES):
+        digest.update(block := file.read(offset, _BLOCK_BYTES))
+        on_block(block)
+    if digest.digest() != content_hash:
+        raise SwarmLedgerError(f"data/{name} has the SHA-256 {digest.hexdigest()}")

@@ -1,8 +1,9 @@
-"""The warnings about the study's code: its archives, and the trainers that the agents run."""
+"""The warnings about the shared files, and about the trainers that the agents run."""
 
 from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.ledger.shared_files import describe_file
 from swarmledger.peer.agents import list_member_statuses
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.agent_report import AgentState
@@ -16,18 +17,25 @@ def check_files(view: PeerView) -> Iterator[Alert]:
         return
     for file_id in files.index.required_ids:
         name, copy_count = file_id.content_hash.hex(), files.count_copies(file_id)
-        if not copy_count:
+        description = describe_file(file_id.content_hash, view.state.command_state)
+        if not copy_count and file_id in files.index.model_ids:
+            yield Alert(
+                "model_lost",
+                f"no online member has {description}; start a site that has it, or copy it to data/files/ at any "
+                "site, or let its publisher repeat `swarmledger model publish` or run `swarmledger model retract`",
+                [name],
+            )
+        elif not copy_count:
             yield Alert(
                 "code_missing",
-                f"no online member has the code archive {name}; start a site that has it, or copy it to data/files/ "
+                f"no online member has {description}; start a site that has it, or copy it to data/files/ "
                 "at any site, or repeat the `swarmledger study create` or `swarmledger code propose` that supplied it",
                 [name],
             )
         elif file_id not in files.store.manifests or _is_under_replicated(view, copy_count):
             yield Alert(
                 "under_replicated",
-                f"the code archive {name} is still being copied; erase no disk, and keep every peer running with free "
-                "disk space",
+                f"{description} is still being copied; erase no disk, and keep every peer running with free disk space",
                 [name],
             )
 

@@ -6,9 +6,11 @@ from typing import NamedTuple
 
 from swarmledger.api.warnings import find_warnings
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.ledger.shared_files import FileId, describe_file
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import are_decisions_stored
 from swarmledger.peer.view import PeerView, create_view, get_peer_state
+from swarmledger.protocol.model_copy_count import CopyId
 from swarmledger.runtime.tasks import RETRY_SECONDS
 from swarmledger.text import format_list
 
@@ -21,13 +23,13 @@ class CheckResult(NamedTuple):
 
 
 async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
-    """Wait for about one failure timeout until every round is safe, with copies read at most `max_age_seconds` ago."""
+    """Wait for about one failure timeout until every round and file is safe, read at most `max_age_seconds` ago."""
     if get_peer_state(peer) == "removed":
         return CheckResult([])
     started_at, timeout_seconds = peer.now, peer.replica.detector.timeout_seconds
     # Monitoring reads no copy, and must not fail while one member is still downloading the newest model.
     is_erasing = max_age_seconds < math.inf
-    rounds = set(range(peer.history.state.round + 1))
+    unsafe_ids: set[CopyId] = {*range(peer.history.state.round + 1), *peer.data.files.index.required_ids}
     while not (alerts := find_warnings(view := create_view(peer))) and view.state_name != "removed":
         is_verifying = False
         if is_erasing and view.state.members.keys == (view.key,):
@@ -36,19 +38,26 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
         if (alert := _check_state(view)) is None:
             age_seconds = max_age_seconds + peer.now - started_at
             copy_count = _count_required_copies(view) if is_erasing else 0
-            safe_rounds, is_verifying = await peer.copy_survey.find_safe_rounds(rounds, age_seconds, copy_count)
-            if not (rounds := rounds - safe_rounds):
+            safe_ids, is_verifying = await peer.copy_survey.find_safe_copies(unsafe_ids, age_seconds, copy_count)
+            if not (unsafe_ids := unsafe_ids - safe_ids):
                 score_alerts = await _check_decision_copies(peer, copy_count)
                 return CheckResult(find_warnings(create_view(peer)) or score_alerts)
             alert = Alert(
                 "under_replicated",
-                f"too few members have confirmed the entries and retained models of these rounds: "
-                f"{format_list(sorted(rounds))}; erase no disk, and keep every peer running until they are copied",
+                f"too few members have confirmed {_describe_copies(view, unsafe_ids)}; erase no disk, and keep every "
+                "peer running until they are copied",
             )
         if is_verifying or peer.now > started_at + timeout_seconds:
             return CheckResult([alert], is_verifying)
         await asyncio.sleep(RETRY_SECONDS)
     return CheckResult(alerts)
+
+
+def _describe_copies(view: PeerView, copy_ids: set[CopyId]) -> str:
+    if rounds := sorted(item for item in copy_ids if isinstance(item, int)):
+        return f"the entries and retained models of these rounds: {format_list(rounds)}"
+    hashes = sorted(item.content_hash for item in copy_ids if isinstance(item, FileId))
+    return f"these files: {format_list([describe_file(item, view.state.command_state) for item in hashes])}"
 
 
 async def _check_decision_copies(peer: Peer, copy_count: int) -> list[Alert]:
