@@ -1,4 +1,4 @@
-"""The manual's single study from start to finish, through the command line only, and the manual's links."""
+"""The manual's single study from start to finish, through the command line only, and its links and options."""
 
 import hashlib
 import json
@@ -10,8 +10,10 @@ import sys
 import urllib.request
 from pathlib import Path
 
+import click
 import pytest
 
+from swarmledger.cli.main import root_command
 from tests.support.cluster import wait_until
 from tests.support.ports import PortReservations
 
@@ -235,3 +237,17 @@ def test_links_resolve(page):
         target = page.parent / file_name if file_name else page
         assert target.exists(), file_name
         assert not anchor or anchor in list_anchors(target), f"{file_name}#{anchor}"
+
+
+@pytest.mark.parametrize(
+    "page", [ROOT_DIRECTORY / "README.md", *sorted(ROOT_DIRECTORY.glob("docs/*.md"))], ids=lambda page: page.name
+)
+def test_documented_commands_and_options_exist(page):
+    code = "\n".join(re.findall(r"`+([^`]+)`+", page.read_text()))
+    for command_line in re.findall(r"(?:^|\(|bin/)swarmledger ([a-z][^#)&\n]*)", code, re.MULTILINE):
+        command, arguments = root_command, command_line.split()
+        while isinstance(command, click.Group):
+            command = command.get_command(click.Context(command), arguments.pop(0))
+            assert command is not None, command_line
+        known_options = {option for parameter in command.params for option in parameter.opts}
+        assert {argument for argument in arguments if argument.startswith("--")} <= known_options, command_line
