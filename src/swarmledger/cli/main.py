@@ -33,6 +33,7 @@ _MODULE_BY_COMMAND = {
     "proposal": "governance",
     "code": "code",
     "statistics": "statistics",
+    "report": "report",
     "model": "published_models",
     "token": "tokens",
     "agent": "agent",

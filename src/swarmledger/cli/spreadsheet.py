@@ -1,9 +1,10 @@
-"""`log --csv`. No text from a member becomes a formula in a spreadsheet."""
+"""The CSV files of `log` and `report`. No text from a member becomes a formula in a spreadsheet."""
 
 import codecs
 import csv
+import itertools
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import BinaryIO
 
 from swarmledger.site.site_rounds import METRIC_GROUPS, SiteRound
@@ -22,12 +23,14 @@ def write_csv(iterate_rows: Callable[[], Iterable[SiteRound]], stream: BinaryIO)
         texts.add(row.member)
     columns = sorted(value_keys, key=lambda key: (METRIC_GROUPS.index(key[0]), key[1]))
     header = [*SiteRound._fields[:-1], *map(".".join, columns)]
+    rows = ([*row[:-1], *map(row.values.get, columns)] for row in iterate_rows())
+    write_rows(itertools.chain([header], rows), stream, is_ascii=all(text.isascii() for text in [*texts, *header]))
+
+
+def write_rows(rows: Iterable[Sequence[object]], stream: BinaryIO, *, is_ascii: bool) -> None:
     # Without a byte-order mark, Excel reads other characters than ASCII in a legacy encoding.
-    is_ascii = all(text.isascii() for text in [*texts, *header])
     writer = csv.writer(codecs.getwriter("utf-8" if is_ascii else "utf-8-sig")(stream))
-    writer.writerow(map(_escape_cell, header))
-    for row in iterate_rows():
-        writer.writerow(map(_escape_cell, [*row[:-1], *map(row.values.get, columns)]))
+    writer.writerows(map(_escape_cell, row) for row in rows)
 
 
 def _escape_cell(value: object) -> object:

@@ -28,6 +28,7 @@ from swarmledger.client.model import (
 )
 from swarmledger.client.presence import TrainerLease, announce_training
 from swarmledger.client.retry import MIN_DELAY_SECONDS, Backoff, logger
+from swarmledger.client.score_histograms import DEFAULT_BIN_COUNT, create_score_histograms
 from swarmledger.client.statistics import create_submission, fetch_total, send_submission
 from swarmledger.client.task import Outcome, Task, fetch_outcome
 from swarmledger.client.update import Metrics, create_evaluation
@@ -198,6 +199,25 @@ class Client:
         body = create_submission(name, arrays, members)
         if not self.dry_run:
             send_submission(self._connection, name, body, timeout_seconds)
+
+    def submit_score_histogram(
+        self,
+        name: str,
+        labels: ArrayLike,
+        scores: ArrayLike,
+        *,
+        from_logits: bool = False,
+        bin_count: int = DEFAULT_BIN_COUNT,
+        members: Iterable[str] | None = None,
+        timeout_seconds: float | None = 300,
+    ) -> None:
+        """Add this site's samples to the statistic `name`, from which `report` computes a pooled ROC curve and AUC.
+
+        `labels` are 0 or 1, and `scores` the probabilities of 1, or its logits with `from_logits`. Only two histograms
+        leave the site, under the rules of `submit_statistics`.
+        """
+        arrays = create_score_histograms(labels, scores, from_logits=from_logits, bin_count=bin_count)
+        self.submit_statistics(name, arrays, members, timeout_seconds)
 
     def get_statistics(self, name: str, timeout_seconds: float | None = 300) -> dict[str, NDArray[Any]]:
         """Return the totals of the statistic `name`. Waits up to `timeout_seconds` for the last contributor."""

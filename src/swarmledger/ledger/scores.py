@@ -249,11 +249,12 @@ class Scoreboard:
         return None if best is None else best.origin_round
 
     def _weigh_reports(self, reports: Mapping[Key, Report], metric: str, round_number: int) -> _SiteValues:
-        """A site that has neither stated a count nor merged an update has the mean weight of the others."""
-        weights = {key: item.weight or self._get_first_data_size(key, round_number) for key, item in reports.items()}
-        known_weights = list(filter(None, weights.values())) or [1]
-        mean_weight = sum(known_weights) // len(known_weights)
-        return {key: (weights[key] or mean_weight, report.metrics[metric]) for key, report in reports.items()}
+        weights = fill_weights(
+            item.weight or self._get_first_data_size(key, round_number) for key, item in reports.items()
+        )
+        return {
+            key: (weight, item.metrics[metric]) for (key, item), weight in zip(reports.items(), weights, strict=True)
+        }
 
     def _get_first_data_size(self, key: Key, round_number: int) -> int:
         size, first_round = self.index.first_data_sizes.get(key, (0, 0))
@@ -305,6 +306,14 @@ class Scoreboard:
 
     def _get_site_index(self, key: Key) -> int:
         return self.index.site_indices.setdefault(key, len(self.index.site_indices))
+
+
+def fill_weights(weights: Iterable[int]) -> list[int]:
+    """A site that has neither stated a count nor merged an update has the weight 0, and gets the others' mean."""
+    weights = list(weights)
+    known_weights = list(filter(None, weights)) or [1]
+    mean_weight = sum(known_weights) // len(known_weights)
+    return [weight or mean_weight for weight in weights]
 
 
 def average_metrics(tables: Iterable[tuple[int, dict[str, float]]]) -> dict[str, float]:

@@ -1,0 +1,40 @@
+"""The keys and the names that each site of a study has had. `ledger/sites.py` decides which keys are one site."""
+
+import collections
+
+from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key, format_fingerprint
+
+
+class SiteNames:
+    """`history` must be complete."""
+
+    def __init__(self, history: History) -> None:
+        self._registry = history.scoreboard.index.sites
+        self.keys = collections.defaultdict[Key, set[Key]](set)
+        """By site ID, as are `names`."""
+        self.names = collections.defaultdict[Key, set[str]](set)
+        self._last_uses: dict[str, tuple[int, Key]] = {}
+        last_names: dict[Key, str] = {}
+        for round_number in [*history.membership_rounds, history.state.round + 1]:
+            for member in history.get_members(round_number):
+                site_id = self._registry.get_site_id(member.key)
+                self.keys[site_id].add(member.key)
+                self.names[site_id].add(member.name)
+                self._last_uses[member.name], last_names[site_id] = (round_number, member.key), member.name
+        self._labels = {
+            site_id: name
+            if self.get_last_key(name) in self.keys[site_id]
+            else f"{name} (former site {format_fingerprint(site_id)})"
+            for site_id, name in last_names.items()
+        }
+
+    def get_label(self, key: Key) -> str:
+        """Return the last name of the key's site, and its site ID if a later site has taken that name."""
+        return self._labels.get(self._registry.get_site_id(key)) or format_fingerprint(key)
+
+    def get_last_key(self, name: str) -> Key:
+        return self._last_uses[name][1]
+
+    def get_last_round(self, name: str) -> int:
+        return self._last_uses[name][0]
