@@ -25,8 +25,8 @@ MAX_DOMINANCE_RATIO = 50
 MAX_RELATIVE_ERROR = 0.045
 # A summary rounds a norm down by less than this factor.
 _ROUNDING_MARGIN = 1.2
-_MAX_DECAY_SPREAD, _MAX_DECAY_SPREAD_PER_STEP = 2.0**-13, 2.0**-23
-_DEFAULT_STEP_COUNT = 1024
+# The docs promise to recognize the weight decay of this many steps without a `step_count`.
+_DEFAULT_STEP_COUNT = 1000
 
 
 class WithholdingLimits(NamedTuple):
@@ -148,22 +148,36 @@ def _measure_trained_changes(
     entry: Mapping[str, Any], name: str, base: Array, updates: Sequence[Mapping[str, Array]], runs: Sequence[Run]
 ) -> _Changes:
     """A step that is only weight decay in each of `runs` counts as no change. Without `runs`, every step counts."""
-    trained_updates = []
-    for fields, update in zip(entry["updates"], updates, strict=True):
-        pairs = ([values.ravel()[run.start : run.stop] for values in (base, update[name])] for run in runs)
-        step_count = fields.get("step_count") or _DEFAULT_STEP_COUNT
-        is_decayed = runs and all(_is_decayed(old, new, step_count) for old, new in pairs)
-        trained_updates.append({name: base} if is_decayed else update)
-    return _measure_changes(entry, name, base, trained_updates)
+
+    def measure_without_decay(is_certain: bool) -> _Changes:
+        trained_updates = []
+        for fields, update in zip(entry["updates"], updates, strict=True):
+            pairs = ([values.ravel()[run.start : run.stop] for values in (base, update[name])] for run in runs)
+            step_count = fields.get("step_count") or _DEFAULT_STEP_COUNT
+            is_decayed = runs and all(_is_decayed(old, new, step_count, is_certain) for old, new in pairs)
+            trained_updates.append({name: base} if is_decayed else update)
+        return _measure_changes(entry, name, base, trained_updates)
+
+    return measure_without_decay(True)._replace(lower=measure_without_decay(False).lower)
 
 
-def _is_decayed(base: Array, values: Array, step_count: int) -> bool:
-    old, new = (item[base != 0].astype(np.float64) for item in (base, values))
-    if not old.size or values[base == 0].any() or abs(old).max() <= 2 * abs(old).min():
+def _is_decayed(base: Array, values: Array, step_count: int, is_certain: bool) -> bool:
+    """Return whether `values` is `base` times one factor, up to the rounding of `step_count` float32 multiplications.
+
+    A peer must recognize that if the step is well above its rounding errors, and unlike a constant one. It may also
+    accept four times the errors, and those of the default number of steps.
+    """
+    old, new = base.astype(np.float64), values.astype(np.float64)
+    if not old.any() or np.any((abs(new) >= abs(old)) & (new != 0)):
         return False
-    rates = 1 - new / old
-    max_spread = max(min(_MAX_DECAY_SPREAD, rates.min() / 4), min(step_count * _MAX_DECAY_SPREAD_PER_STEP, rates.min()))
-    return bool(0 < rates.max() < 1 and np.ptp(rates) <= max_spread)
+    factor, rounding_error = float(old @ new / (old @ old)), float(np.finfo(np.float32).eps) / 2
+    if is_certain:
+        tolerance = min(step_count * rounding_error, (1 - factor) / 4)
+        if factor <= tolerance or abs(old).max() <= 2 * abs(old[old != 0]).min():
+            return False
+    else:
+        tolerance = 4 * max(step_count, _DEFAULT_STEP_COUNT) * rounding_error
+    return bool(factor > 0 and np.all(abs(new - factor * old) <= tolerance * abs(old)))
 
 
 def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_certain: bool) -> set[str]:

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from harness.withholding import WithholdingLimits, list_withholding_errors
+from harness.withholding import WithholdingLimits, _is_decayed, list_withholding_errors
 from swarmledger.masking.weight_decay import find_undecayed_matrices
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.segments import RingLayout
@@ -109,3 +109,16 @@ def test_weight_decay_at_a_small_rate_is_recognized_without_a_step_count(step_co
 def test_unchanged_matrix_and_constant_step_are_no_weight_decay():
     ones = np.ones((8, 8))
     assert not is_decayed(BASE["weight"]) and not is_decayed(ones - 0.01, ones) and not is_decayed(0 * ones, 0 * ones)
+
+
+@pytest.mark.parametrize("step_count", [1, 30, 1000, 5000])
+def test_peer_recognizes_weight_decay_within_the_bounds_of_the_harness(step_count):
+    generator, outcomes = np.random.default_rng(step_count), set()
+    base = BASE["weight"]
+    for _ in range(300):
+        rate, deviation = 10 ** generator.uniform((-7, -9), (-1, -2))
+        values = (base * (1 - rate + deviation * generator.uniform(-1, 1, base.shape))).astype("f4")
+        must, may = (_is_decayed(base.ravel(), values.ravel(), step_count, is_certain) for is_certain in (True, False))
+        assert must <= is_decayed(values, step_count=step_count) <= may, (rate, deviation)
+        outcomes.add((must, may))
+    assert outcomes >= {(True, True), (False, False)}
