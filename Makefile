@@ -24,7 +24,7 @@ test-all: test test-slow
 
 # The short and long tests that need neither real time nor PyTorch.
 test-simulated: $(VENV)/.installed-dev
-	$(PYTEST) -n $(CORE_COUNT) tests/simulator tests/merge $(PYTEST_ARGUMENTS)
+	$(PYTEST) -n $(CORE_COUNT) tests/merge tests/simulator $(PYTEST_ARGUMENTS)
 
 test-nnunet: $(VENV)/nnunet/.installed
 	$(VENV)/nnunet/bin/python -m pytest tests/agent/test_nnunet.py $(PYTEST_ARGUMENTS)

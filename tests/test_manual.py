@@ -175,6 +175,7 @@ def finish_study(consortium):
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_study_from_founding_to_offline_audit(consortium):
     study_id = found_study(consortium)
     check_monitoring()

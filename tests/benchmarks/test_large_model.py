@@ -17,6 +17,7 @@ pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="the benchmarks 
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_benchmark_checks_every_round_and_deletes_its_data(tmp_path, request):
     ports = PortReservations()
     request.addfinalizer(ports.release)

@@ -50,6 +50,7 @@ def test_numpy_example(create_study, run_example):
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 @pytest.mark.parametrize(
     ("name", "package", "round_count", "step_count", "first_site_options"),
     [

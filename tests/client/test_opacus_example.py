@@ -15,6 +15,7 @@ NAME = "opacus_private_training.py"
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_model_learns_within_the_budget_and_a_restart_does_not_renew_it(create_cluster, run_example, tmp_path):  # noqa: F811
     accountants = pytest.importorskip("opacus.accountants")
     safetensors_torch = pytest.importorskip("safetensors.torch")

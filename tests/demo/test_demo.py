@@ -18,6 +18,7 @@ from tests.support.ports import PortReservations
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_default_demo_beats_the_best_single_site():
     result = run_json_command("demo")
     assert 4_500_000 < result["parameter_count"] < 5_500_000

@@ -43,8 +43,8 @@ def run_module(*arguments):
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_one_of_the_first_100_seeds_catches_the_bug_and_passes_without_it(name):
     """The product's timing decides which schedules trigger a bug, so the test stops at the first one."""
-    for first_seed in range(0, 100, 10):
-        result = run_module("simulator", "--bug", name, f"--seeds={first_seed}:{first_seed + 10}")
+    for first_seed in range(0, 100, 4):
+        result = run_module("simulator", "--bug", name, "--jobs=4", f"--seeds={first_seed}:{first_seed + 4}")
         assert " schedules, " in result.stdout, result.stderr
         if match := re.search(rf"seed (\d+) failed: {BROKEN_INVARIANTS[name]}: ", result.stdout):
             break

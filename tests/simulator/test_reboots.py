@@ -60,5 +60,6 @@ def test_resumed_snapshot_of_a_leader_sends_no_proposal(tmp_path):
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_random_schedules_with_a_rollback_limit():
     assert [(result.seed, result.message) for result in run_seeds(ROLLBACK_LIMIT_SEEDS[:6]) if result.invariant] == []
