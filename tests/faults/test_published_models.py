@@ -20,7 +20,7 @@ NAME = "größe {1}/local ?#"
 
 def publish_weights(peer, weights, path, name=NAME):
     safetensors.numpy.save_file(weights, path, metadata={"ignored": "text"})
-    return run_json_command("model", "publish", peer.path, path, "--name", name)
+    return run_json_command("model", "publish", peer.path, path, "--name", name, "--all-tensors")
 
 
 def assert_weights(client, expected, name=NAME):
@@ -156,3 +156,30 @@ def test_site_without_space_keeps_training_and_deletion_frees_the_files(tmp_path
         wait_until(lambda: not any(path.exists() for path in paths), "the deletion of the published model")
     finally:
         consortium.close()
+
+
+@pytest.mark.slow
+def test_local_buffers_of_a_plain_state_dict_are_not_published(create_cluster, tmp_path):
+    torch = pytest.importorskip("torch")
+    from swarmledger.torch import save_model
+
+    def create_module(class_weight):
+        loss = torch.nn.CrossEntropyLoss(torch.full((3,), class_weight))
+        module = torch.nn.ModuleDict({"layer": torch.nn.Linear(50_000, 3), "loss": loss})
+        return module, {name: value.numpy() for name, value in module.state_dict().items()}
+
+    (_, initial_weights), (module, weights) = create_module(1.0), create_module(7.0)
+    peer, path = create_cluster(1, weights=initial_weights)[0], tmp_path / "model.safetensors"
+    expected, arguments = (
+        weights | {"loss.weight": initial_weights["loss.weight"]},
+        ["model", "publish", peer.path, path],
+    )
+    safetensors.numpy.save_file(weights, path)
+    for options, message in (([], "which tensors stay"), (["--local-tensors", "los"], "matches no tensor")):
+        with pytest.raises(HarnessError, match=message):
+            run_json_command(*arguments, "--name", "refused", *options)
+    run_json_command(*arguments, "--name", "named", "--local-tensors", "loss.*")
+    save_model(module, path)
+    run_json_command(*arguments, "--name", "recorded")
+    for name in ("named", "recorded"):
+        assert_weights(Client(peer.path), expected, name)

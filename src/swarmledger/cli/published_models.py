@@ -16,7 +16,7 @@ from swarmledger.client.model import TRANSFER_TIMEOUT_SECONDS, format_model_path
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.commands.published_models import describe_published_model
 from swarmledger.site.directory import Site
-from swarmledger.site.model_file import ModelFile
+from swarmledger.site.publication import Publication
 from swarmledger.site.reader import SiteReader
 from swarmledger.text import format_list
 
@@ -35,14 +35,27 @@ def model_command() -> None:
 @_study_argument
 @click.argument("model_path", metavar="FILE", type=MODEL_PATH)
 @click.option("--name", required=True, help="The model's name in the study, which cannot be reused.")
+@click.option(
+    "--local-tensors",
+    "local_patterns",
+    metavar="PATTERN",
+    multiple=True,
+    help="Send the study's values in these tensors. Repeatable.",
+)
+@click.option("--all-tensors", "shares_all", is_flag=True, help="State that the file has no unrecorded local tensors.")
 @json_option
-def publish_command(study_directory: Path, model_path: Path, name: str, as_json: bool) -> None:
+def publish_command(
+    study_directory: Path, model_path: Path, name: str, local_patterns: tuple[str, ...], shares_all: bool, as_json: bool
+) -> None:
     """Send a model with the study's tensors to every member, unmasked. It returns once a majority stores it."""
-    path, genesis = format_model_path(name), _open_study(study_directory).read_genesis()
-    model, connection = ModelFile(model_path, genesis, requires_names=True), ApiConnection.from_site(study_directory)
-    layout = model.layout
-    if model.unverified_names:
-        click.echo(f"Note: these local tensors stay at this site: {format_list(model.unverified_names)}", err=True)
+    if local_patterns and shares_all:
+        raise click.UsageError("pass either --local-tensors or --all-tensors")
+    path = format_model_path(name)
+    with SiteReader(_open_study(study_directory)) as reader:
+        model = Publication(model_path, reader, local_patterns if local_patterns or shares_all else None)
+    layout, connection = model.layout, ApiConnection.from_site(study_directory)
+    if local_names := sorted({*model.unverified_names, *model.local_names}):
+        click.echo(f"Note: these local tensors stay at this site: {format_list(local_names)}", err=True)
     with show_progress("Hashing the model", layout.data_size) as advance:
         model_hash = model.compute_digest(advance).model_hash.hex()
     with show_progress("Storing the model", layout.file_size) as advance:
