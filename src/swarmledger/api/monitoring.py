@@ -37,7 +37,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "seconds_left": view.training_seconds,
         "seconds_to_deadline": None if state.is_finished else view.deadline - view.now,
         "round_interval_seconds": state.settings.round_interval_seconds,
-        "max_rounds": state.settings.max_rounds,
+        "max_rounds": state.last_round,
         "max_steps_per_round": state.settings.max_steps_per_round,
         "preprocessing_fingerprint": state.settings.preprocessing_fingerprint,
         "code": state.settings.code and describe_code(view, state.settings.code),

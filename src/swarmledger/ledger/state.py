@@ -9,6 +9,7 @@ import msgspec
 
 from swarmledger.ledger.commands.machine import apply_commands, end_round
 from swarmledger.ledger.commands.records import Command, CommandState
+from swarmledger.ledger.commands.statistic_records import AddStatistic
 from swarmledger.ledger.contributions import ContributionRule
 from swarmledger.ledger.encoding import (
     BASE_FORMAT_VERSION,
@@ -81,6 +82,7 @@ class Checkpoint(Record, frozen=True):
     generations: bytes
     command_state: CommandState = CommandState()
     masking_keys: MaskingKeys = ()
+    statistics_round_count: int = 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -106,6 +108,8 @@ class StudyState:
     """That of the last round which had one. It predicts the open round's scale."""
     command_state: CommandState = dataclasses.field(default_factory=CommandState)
     masking_keys: MaskingKeys = ()
+    statistics_round_count: int = 0
+    """How many entries have recorded values of statistics, but no update and no change. `max_rounds` omits them."""
 
     @property
     def needs_import(self) -> bool:
@@ -166,10 +170,15 @@ class StudyState:
     def contribution_rule(self) -> ContributionRule:
         return ContributionRule(self.members, self.settings, self.min_updates)
 
+    @property
+    def last_round(self) -> int | None:
+        """The round with which `max_rounds` finishes the study."""
+        max_rounds = self.settings.max_rounds
+        return None if max_rounds is None else max_rounds + self.statistics_round_count
+
     @functools.cached_property
     def is_finished(self) -> bool:
-        max_rounds = self.settings.max_rounds
-        return self.configuration.is_finished or (max_rounds is not None and self.round >= max_rounds)
+        return self.configuration.is_finished or (self.last_round is not None and self.round >= self.last_round)
 
     @functools.cached_property
     def is_training(self) -> bool:
@@ -310,12 +319,20 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
         previous_masked_list=state.masked_list or state.previous_masked_list,
         command_state=apply_commands(state, entry.commands),
         masking_keys=entry.masking_keys,
+        statistics_round_count=state.statistics_round_count + _is_statistics_round(entry),
     )
     admitted_keys = [item.change.member.key for item in entry.proposals if isinstance(item.change, JoinChange)]
     command_state = (
         end_round(next_state, admitted_keys, entry.proposals) if entry.rules.has_commands else CommandState()
     )
     return dataclasses.replace(next_state, command_state=command_state)
+
+
+def _is_statistics_round(entry: Entry) -> bool:
+    """Their payloads can fill a round's commands, and only an entry makes space for more."""
+    if entry.updates or entry.proposals:
+        return False
+    return any(isinstance(command.operation, AddStatistic) for command in entry.list_commands())
 
 
 def apply_changes(

@@ -316,7 +316,7 @@ async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, 
 async def _await_final_merge(peer: Peer) -> None:
     """A revert cannot replace the decided list of the last round, and no entry follows that."""
     history, state = peer.history, peer.history.state
-    if state.masked_list is not None and state.settings.max_rounds == state.round + 1:
+    if state.masked_list is not None and state.last_round == state.round + 1:
         if not await peer.stepper.wait_until(
             lambda: history.state.round > state.round, tuning.MIN_COMMAND_TIMEOUT_SECONDS
         ):

@@ -4,6 +4,7 @@ A submission keeps nothing on the disk. Each step follows from the committed sta
 """
 
 import functools
+import itertools
 from collections.abc import Collection, Mapping
 from typing import Any
 
@@ -17,6 +18,7 @@ from swarmledger.ledger.commands.statistic_records import (
     StatisticOperation,
 )
 from swarmledger.ledger.commands.statistics import (
+    check_differences,
     create_statistic,
     describe_missing_total,
     describe_statistic,
@@ -29,6 +31,7 @@ from swarmledger.masking.statistics import compute_digest, mask_payload
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import (
     refuse_if_forked,
+    require_history,
     require_known_end,
     require_membership,
     require_recovery,
@@ -89,6 +92,7 @@ async def _create_operation(
     payload = await peer.runtime.run_blocking(lambda: encode_arrays(layout, arrays, len(statistic.keys)))
     index, digest = statistic.keys.index(peer.key), compute_digest(peer.signer, statistic, payload)
     if not statistic.digests[index]:
+        await _check_site_differences(peer, statistic)
         return DeclareStatistic(name, digest, definition)
     if statistic.digests[index] != digest:
         raise RequestError(
@@ -100,6 +104,15 @@ async def _create_operation(
         return statistic
     masked = await peer.runtime.run_blocking(lambda: mask_payload(peer.signer, state.study_id, statistic, payload))
     return AddStatistic(name, masked)
+
+
+async def _check_site_differences(peer: Peer, statistic: Statistic) -> None:
+    """Compare the contributors by site ID, which survives a change of both the name and the key."""
+    state = peer.history.state
+    earlier = list(itertools.takewhile(lambda item: item.name != statistic.name, state.command_state.statistics))
+    if any(key not in state.members for item in earlier for key in item.keys):
+        await require_history(peer, 0)
+        check_differences(state, earlier, statistic, peer.history.scoreboard.index.sites.get_site_id)
 
 
 def _find_committed_statistic(peer: Peer, name: str) -> Statistic | None:

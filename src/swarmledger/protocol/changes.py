@@ -172,7 +172,8 @@ def describe_pruned_target(round_number: int) -> str:
 def is_final_change(state: StudyState, change: Change) -> bool:
     """Return whether the study ends with the open round if its entry applies `change`."""
     max_rounds = change.values.get("max_rounds") if isinstance(change, SetSettings) else None
-    return change == SetLifecycle("finish") or (isinstance(max_rounds, int) and max_rounds <= state.round + 1)
+    round_count = state.round + 1 - state.statistics_round_count
+    return change == SetLifecycle("finish") or (isinstance(max_rounds, int) and max_rounds <= round_count)
 
 
 def select_claims(study_id: bytes, members: MemberSet, online: Mapping[Key, Status]) -> tuple[IncarnationClaim, ...]:

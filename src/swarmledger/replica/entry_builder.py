@@ -79,7 +79,7 @@ class EntryBuilder:
             self.waited_at = now
             return self._build_decision(now)
         # No entry follows the last round's, so a revert replaces that round's merge.
-        is_last_round = state.settings.max_rounds == state.round + 1
+        is_last_round = state.last_round == state.round + 1
         is_merging = state.masked_list or (self.planner.plan.updates and not is_last_round)
         revert = None if is_merging else select_revert(self._history, self._environment.get_pending())
         if revert is not None and self._is_revert_possible(revert, now):

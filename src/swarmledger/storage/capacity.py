@@ -72,8 +72,8 @@ def estimate_rounds_until_full(history: History, free_bytes: int, model_bytes: i
     """
     settings, policy = history.state.settings, history.state.settings.retention
     horizon_count = min(_HORIZON_ROUND_COUNT, int(_HORIZON_SECONDS / settings.round_interval_seconds) + 1)
-    if settings.max_rounds is not None:
-        horizon_count = min(horizon_count, settings.max_rounds - history.state.round)
+    if history.state.last_round is not None:
+        horizon_count = min(horizon_count, history.state.last_round - history.state.round)
     unfilled_count = max(0, _count_rotating_models(policy) - len(history.retained.model_hashes))
 
     def compute_required_bytes(round_count: int) -> int:

@@ -7,6 +7,7 @@ payloads, which the state machine decodes. No seed is ever released, so no parti
 """
 
 import contextlib
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from msgspec.structs import replace
@@ -58,8 +59,7 @@ def create_statistic(context: CommandContext, statistics: Statistics, name: str,
     if definition.members_hash != hash_value(members.keys):
         raise LedgerError("the members have changed")
     contributors = [member for index, member in enumerate(members) if not selection or selection >> index & 1]
-    min_count = max(MIN_SUM_UPDATE_COUNT, context.configuration.settings.min_updates or 0)
-    if (count := len(contributors)) < min_count:
+    if (count := len(contributors)) < (min_count := _get_min_count(context)):
         raise LedgerError(
             f"a statistic needs at least {min_count} contributors, the larger of {MIN_SUM_UPDATE_COUNT} and "
             f"min_updates; got {count}"
@@ -74,13 +74,25 @@ def create_statistic(context: CommandContext, statistics: Statistics, name: str,
         bytes(count),
         bytes(count_payload_bytes(definition.layout)),
     )
-    for earlier in statistics:
-        _check_difference(earlier, statistic, min_count)
+    check_differences(context, statistics, statistic, lambda key: key)
     if len(encode_value((*statistics, statistic))) > MAX_STATE_BYTES:
         raise LedgerError(
             f"with its {len(statistics)} statistics, this one would exceed the study's {MAX_STATE_BYTES} bytes"
         )
     return statistic
+
+
+def check_differences(
+    context: CommandContext, others: Iterable[Statistic], statistic: Statistic, get_site_id: Callable[[Key], Key]
+) -> None:
+    """The state has no site IDs, so each contributor repeats this check with those of its history."""
+
+    def identify_sites(item: Statistic) -> Statistic:
+        return replace(item, keys=tuple(map(get_site_id, item.keys)))
+
+    statistic = identify_sites(statistic)
+    for other in others:
+        _check_difference(identify_sites(other), statistic, _get_min_count(context))
 
 
 def apply_statistic_operation(
@@ -120,6 +132,10 @@ def describe_missing_total(statistic: Statistic | None, name: str) -> str:
     return (
         f"the statistic {name!r} has no total until these sites submit: {format_list(statistic.list_missing_names())}"
     )
+
+
+def _get_min_count(context: CommandContext) -> int:
+    return max(MIN_SUM_UPDATE_COUNT, context.configuration.settings.min_updates or 0)
 
 
 def _record_operation(
