@@ -211,7 +211,9 @@ class UpdateCollector:
         """Let a round without a list commit its changes, or commit in any case if it only excluded too many updates."""
         has_enough_updates = self._can_merge(len(self.mergeable) + len(self.outliers))
         is_final = is_closed or is_complete or not self._can_merge(len(self.mergeable) + len(self._table.expected))
-        is_idle = is_complete and not (self._table.announced or self._table.submitting or self._table.recovering)
+        # Too few updates wait for a site that may return, but not for a trainer whose code an approved change may fix.
+        has_waiting_updates = self._table.announced and not self._table.crashing
+        is_idle = is_complete and not (has_waiting_updates or self._table.submitting or self._table.recovering)
         if self._table.rekeying and self._state.is_training and is_final:
             # Only the next entry lets those members submit again.
             self._draft.propose_base_model(is_required=True)

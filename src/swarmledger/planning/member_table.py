@@ -10,6 +10,7 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.validation import check_update_header
 from swarmledger.planning.degraded_members import find_degraded_members
 from swarmledger.planning.owners import can_own_chunks
+from swarmledger.protocol.agent_report import AgentState
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.reports import Announcement, MergeResult, Status, TrainerState
 
@@ -43,6 +44,8 @@ class MemberTable:
         """The members that have reported a trainer, even if they are offline now."""
         self.queued: set[Key] = set()
         """The members whose agents have yet to start their trainers."""
+        self.crashing: set[Key] = set()
+        """The members whose agents report that their trainers keep crashing."""
         self.rekeying: set[Key] = set()
         """The members that can announce no update until an entry has replaced their lost masking keys."""
         self.submitting: set[Key] = set()
@@ -78,6 +81,7 @@ class MemberTable:
             self.faulty.discard(key)
             self.rekeying.discard(key)
             self.queued.discard(key)
+            self.crashing.discard(key)
             self.announced.pop(key, None)
             self.results.pop(key, None)
             previous_announcement = self.streaming.pop(key, None)
@@ -164,6 +168,7 @@ class MemberTable:
             (self.training, is_expected and status.trainer_state is TrainerState.TRAINING),
             (self.submitting, key not in self.announced and is_current and (status.is_receiving_update or is_refused)),
             (self.queued, status.is_trainer_queued),
+            (self.crashing, status.agent is not None and status.agent.state is AgentState.FAILED),
         ):
             if is_included:
                 key_set.add(key)
