@@ -109,6 +109,21 @@ def test_special_file_is_refused_unless_it_is_ignored(tmp_path, create_path, mes
     assert list(select_files(tmp_path, None).files) == [".gitignore"]
 
 
+@pytest.mark.skipif(not shutil.which("git"), reason="needs git")
+@pytest.mark.parametrize("excludes_name", [".config/git/ignore", "excludes"])
+def test_global_excludes_file_has_the_lowest_precedence(tmp_path, monkeypatch, excludes_name):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    for name in ("XDG_CONFIG_HOME", "GIT_CONFIG_GLOBAL"):
+        monkeypatch.delenv(name, raising=False)
+    config = "[core]\nexcludesFile = ~/excludes\n" if excludes_name == "excludes" else ""
+    write_tree(tmp_path, {".gitconfig": config, excludes_name: "*.csv\n/src/notes\n"})
+    write_tree(tmp_path / "repository", {".git/HEAD": "", ".gitignore": "!labels.csv\n"})
+    write_tree(
+        root := tmp_path / "repository/src", dict.fromkeys(["train.py", "patients.csv", "labels.csv", "notes"], "")
+    )
+    assert list(select_files(root, None).files) == ["labels.csv", "train.py"]
+
+
 def test_directory_that_its_repository_ignores_has_only_its_own_rules(tmp_path):
     write_tree(tmp_path, {".git/HEAD": "", ".gitignore": "review/\n*.json\n", "review/config.json": ""})
     assert list(select_files(tmp_path / "review", None).files) == ["config.json"]

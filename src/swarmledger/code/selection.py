@@ -5,6 +5,7 @@ import fnmatch
 import os
 import re
 import stat
+import subprocess
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -113,21 +114,43 @@ def _is_ignored(path: Path, is_directory: bool, ignore_files: Sequence[_IgnoreFi
 def _read_ignore_files(base_directory: Path) -> Iterator[_IgnoreFile]:
     for path in (base_directory / ".git/info/exclude", base_directory / ".gitignore"):
         if path.is_file():
-            try:
-                yield _IgnoreFile(base_directory, parse_rules(path.read_bytes()))
-            except ValueError as error:
-                raise SwarmLedgerError(f"{path}: {error}") from error
+            yield _IgnoreFile(base_directory, _read_rules(path))
+
+
+def _read_rules(path: Path) -> list[IgnoreRule]:
+    try:
+        return parse_rules(path.read_bytes())
+    except ValueError as error:
+        raise SwarmLedgerError(f"{path}: {error}") from error
+
+
+def _read_global_rules(repository_path: Path) -> list[IgnoreRule]:
+    """Read Git's `core.excludesFile`, or its default. Git resolves the setting, which may be in an included file."""
+    path = Path(os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config"), "git/ignore")
+    arguments = ["git", "config", "--null", "--path", "--get", "core.excludesFile"]
+    with contextlib.suppress(FileNotFoundError):
+        result = subprocess.run(arguments, cwd=repository_path, capture_output=True, check=False)
+        # Exit code 1 means that the setting is absent.
+        if result.returncode > 1:
+            raise SwarmLedgerError(f"cannot read Git's core.excludesFile: {os.fsdecode(result.stderr).strip()}")
+        if not result.returncode:
+            path = repository_path / os.fsdecode(result.stdout.rstrip(b"\0"))
+    return _read_rules(path) if os.path.isfile(path) else []
 
 
 def _read_outer_ignore_files(root: Path) -> list[_IgnoreFile]:
-    """Return those of the repository around `root`. A directory that it ignores as a whole is no part of it."""
+    """Return those of the repository around `root`. A directory that it ignores as a whole is no part of it.
+
+    The user's global rules come first, and also apply outside a repository.
+    """
     paths, ignore_files = [root, *root.parents], list[_IgnoreFile]()
     depth = next((index for index, path in enumerate(paths) if (path / ".git").exists()), 0)
     for path in reversed(paths[:depth]):
         ignore_files += _read_ignore_files(path.parent)
         if _is_ignored(path, True, ignore_files):
-            return []
-    return ignore_files
+            depth, ignore_files = 0, []
+            break
+    return [_IgnoreFile(paths[depth], _read_global_rules(paths[depth])), *ignore_files]
 
 
 def _list_pem_key_lines(content: bytes) -> list[bytes]:
