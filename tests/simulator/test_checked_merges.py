@@ -80,6 +80,18 @@ def corrupt_sums(study, site, value):
     PlainReducer.sum_inputs, PlainReducer.merge_chunks = compute_wrong_sum, merge_in_two_operations
 
 
+def corrupt_masks(site, wrong_indices):
+    add_keystreams = native.batch.add_keystreams
+
+    def add_wrong_keystreams(items, *arguments):
+        add_keystreams(items, *arguments)
+        for payload, index in items:
+            if index in wrong_indices and get_current_process() is site.process:
+                payload[len(payload) // 2] = (payload[len(payload) // 2] + 1) % 256
+
+    native.batch.add_keystreams = add_wrong_keystreams
+
+
 @pytest.mark.parametrize("study_name", STUDIES)
 def test_bit_flip_in_each_stage_changes_no_model(study_name):
     async def run_scenario(study):
@@ -115,16 +127,8 @@ def test_member_whose_mask_kernel_is_wrong_for_some_chunks_is_named(founder_coun
     """The self-test has fewer chunks, and passes. With 7 members, the pair masks are stored before the upload."""
 
     async def run_scenario(study):
-        site, add_keystreams = study.sites[1], native.batch.add_keystreams
-
-        def add_wrong_keystreams(items, *arguments):
-            add_keystreams(items, *arguments)
-            for payload, index in items:
-                if index in wrong_indices and get_current_process() is site.process:
-                    payload[len(payload) // 2] = (payload[len(payload) // 2] + 1) % 256
-
         await wait_for_full_round(study)
-        native.batch.add_keystreams = add_wrong_keystreams
+        corrupt_masks(site := study.sites[1], wrong_indices)
         first_round = study.checker.state.round + 1
         await wait_for_more_rounds(study, 6, 120)
         entries = [study.checker.entries[first_round + offset] for offset in range(6)]
@@ -133,6 +137,17 @@ def test_member_whose_mask_kernel_is_wrong_for_some_chunks_is_named(founder_coun
         assert_only_site_is_named(study, site)
 
     assert_scenario_passes(run_scenario, founder_count, parameter_count=4000, secure_aggregation=True)
+
+
+@pytest.mark.skipif(not native.HAS_BATCH_KERNELS, reason="needs the native mask kernel")
+def test_wrong_mask_kernel_is_no_degraded_link():
+    async def run_scenario(study):
+        corrupt_masks(site := study.sites[1], range(9, 1000))
+        await wait_for_more_rounds(study, 2)
+        assert_only_site_is_named(study, site)
+        assert not any(other.peer.data.health.list_degraded_members() for other in study.sites)
+
+    assert_scenario_passes(run_scenario, 4, parameter_count=4000, secure_aggregation=True, round_interval_seconds=15.0)
 
 
 @pytest.mark.parametrize(("study_name", "kind"), WRONG_KERNEL_CASES)

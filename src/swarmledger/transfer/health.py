@@ -119,7 +119,8 @@ class LinkHealth:
     def handle_commit(self, entry: Entry, planned_keys: Container[Key]) -> None:
         """Find the withholding sources. Call after the history has taken `entry`.
 
-        `planned_keys` had a weight in the round's plan. A member on a slow link has none, which is no blame.
+        `planned_keys` had a weight in the round's plan. A member on a slow link has none, which is no blame. Neither
+        is the weight that a faulty member loses: it sends no chunks because they fail its checks.
         """
         members, state = self._history.get_members(entry.round), self._history.state
         for key, process_id in self._probed_processes.items() if entry.updates else ():
@@ -133,6 +134,7 @@ class LinkHealth:
             previous = self._withholdings.get(key)
             is_active = previous and previous.process_id == process_id and entry.round <= previous.end_round
             has_lost_weight = key in planned_keys and not entry.owner_weights[state.members.indices[key]]
+            has_lost_weight = has_lost_weight and members.indices[key] not in entry.faulty_members
             if not is_active and (is_dropped or has_lost_weight):
                 round_count = 2 * previous.round_count if previous else tuning.MIN_WITHHOLDING_ROUND_COUNT
                 ends_at = self._context.get_time() + (round_count + 1) * state.settings.round_interval_seconds
