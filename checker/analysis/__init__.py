@@ -64,6 +64,7 @@ def check_promises(timeline: Timeline, report: Report, merge_limit: int | None, 
     updates.check_listed_updates(timeline, report)
     updates.check_contributions(timeline, report)
     updates.check_outliers(timeline, report)
+    updates.check_narrow_updates(timeline, report)
     updates.check_outcomes(timeline, report)
     updates.check_merges(timeline, report, merge_limit, job_count)
     inclusion.check_inclusion(timeline, report)

@@ -11,6 +11,7 @@ from checker.analysis.timeline import Timeline
 from checker.history import Event
 from checker.machine import HASH_PREFIX_LENGTH
 from checker.workload import INITIAL_MODEL_SEED, LazyUpdate, Tensors, Workload, hash_model
+from harness.compute_faults import BIT_FLIP_KINDS, WRONG_KERNEL_KINDS
 from harness.outlier_rules import SumLimits, UpdateChange, list_sum_outliers
 from harness.reference_ring import reproduce_model
 from harness.repeated_updates import EarlierRound
@@ -22,6 +23,11 @@ DEFAULT_MAX_GROUP_SIZE = 96
 MAX_MASKED_GROUP_SIZE = 64
 # Of the kinds of one `wrong_values` fault, only `stored_chunk` and `copied_chunk` can hit a signed plain update.
 MAX_PLAIN_WITHDRAWAL_COUNT = 2
+# Masking can fail once under each of its kinds, including `masked_sum`.
+MAX_MASKED_WITHDRAWAL_COUNT = len(BIT_FLIP_KINDS) + 1 + len(WRONG_KERNEL_KINDS)
+# Stochastic rounding to 2^(bits - 1) - 1 levels, against rounding to the nearest of 127.
+NARROW_VARIANCE_FACTORS = {bits: 2 * (127 / level_count) ** 2 for bits, level_count in enumerate((3, 7, 15, 31, 63), 3)}
+MAX_VARIANCE_RATIO = 1.5
 # After repeated updates, as in spec/repeated-updates.md.
 MAX_WEIGHT_FACTOR = 12
 MAX_RETRIED_WEIGHT_FACTOR = 68
@@ -96,25 +102,57 @@ def check_outliers(timeline: Timeline, report: Report) -> None:
         previous_median = statistics.median_low(merged_distances or [0]) or previous_median
 
 
-def _take_withdrawal(timeline: Timeline, earlier: Event, end_time: float, counts: Counter[float]) -> bool:
+def check_narrow_updates(timeline: Timeline, report: Report) -> None:
+    """Apply the limit of docs/merge-rules.md to the recorded widths, weights and distances."""
+    for round_number in range(1, len(timeline.members) - 1):
+        entry, study = timeline.entries[round_number], timeline.studies[round_number]
+        if not (widths := [update["code_bits"] for update in entry["updates"] if "code_bits" in update]):
+            continue
+        report.coverage["narrow updates merged"] += len(widths)
+        clip_distance = study["clip_distance"] if study.get("merge") == "clipped_mean" else math.inf
+        if describe_encoding(entry) != "int8" or not set(widths) <= NARROW_VARIANCE_FACTORS.keys():
+            defect = f"has updates of {widths} bits with {describe_encoding(entry)}"
+        elif (ratio := _compute_variance_ratio(entry["updates"], clip_distance)) > MAX_VARIANCE_RATIO + 1e-9:
+            defect = f"has {ratio:.3f} times the rounding variance of 8 bits; expected at most {MAX_VARIANCE_RATIO}"
+        else:
+            continue
+        report.add_violation("narrow_error", timeline.commit_times[round_number], f"round {round_number} {defect}")
+
+
+def _compute_variance_ratio(updates: list[dict[str, Any]], clip_distance: float) -> float:
+    """Return the mean of the variance factors, weighted by the squares of the weighted and clipped steps."""
+    narrow_variance = full_variance = 0.0
+    for update in updates:
+        if update["distance"] is None or update["matrix_distance"] is None:
+            return math.inf
+        clip_factor = clip_distance / update["distance"] if update["distance"] > clip_distance else 1.0
+        step = update["sample_count"] * update["matrix_distance"] * clip_factor
+        full_variance += step * step
+        narrow_variance += step * step * NARROW_VARIANCE_FACTORS.get(update.get("code_bits", 8), 1.0)
+    return narrow_variance / full_variance if full_variance else 1.0
+
+
+def _take_withdrawal(timeline: Timeline, earlier: Event, end_time: float, counts: Counter[tuple[float, bool]]) -> bool:
     """Return whether a `wrong_values` fault explains that the peer withdrew `earlier`, which is then never merged.
 
-    `counts` has the withdrawals of plain updates by the fault's start. Masking can fail under any of its kinds.
+    `counts` has the withdrawals by the fault's start, and by whether the round is secure.
     """
     updates = timeline.entries.get(earlier["round"], {}).get("updates", [])
     faults = (fault for fault in timeline.faults if fault.kind == "wrong_values" and earlier["site"] in fault.sites)
     fault = next((fault for fault in faults if fault.overlaps(earlier["time"], end_time)), None)
     if fault is None or any(update["update_hash"].startswith(earlier["update_hash"]) for update in updates):
         return False
-    if not timeline.studies.get(earlier["round"], {}).get("secure_aggregation"):
-        counts[fault.start_time] += 1
-    return counts[fault.start_time] <= MAX_PLAIN_WITHDRAWAL_COUNT
+    is_secure = bool(timeline.studies.get(earlier["round"], {}).get("secure_aggregation"))
+    counts[fault.start_time, is_secure] += 1
+    return counts[fault.start_time, is_secure] <= (
+        MAX_MASKED_WITHDRAWAL_COUNT if is_secure else MAX_PLAIN_WITHDRAWAL_COUNT
+    )
 
 
 def check_answers(timeline: Timeline, report: Report) -> None:
     submissions = index_by_update_hash(timeline, "submit")
     accepted: dict[tuple[str, int], Event] = {}
-    withdrawal_counts = Counter[float]()
+    withdrawal_counts = Counter[tuple[float, bool]]()
     for answer in timeline.get_events("answer"):
         submission = submissions[answer["update_hash"]]
         site, round_number, kind = submission["site"], submission["round"], submission["kind"]

@@ -10,6 +10,7 @@ import pytest
 from checker.__main__ import select_scenarios
 from checker.analysis import analyze_events
 from checker.analysis.inclusion import drop_unmergeable_groups, may_end_wait
+from checker.analysis.updates import MAX_MASKED_WITHDRAWAL_COUNT
 from checker.faults import LINK_SCENARIOS
 from checker.history import Clock, Recorder, find_histories, read_events
 from checker.machine import digest_entry, digest_json
@@ -350,6 +351,29 @@ def test_wrong_values_explain_only_few_updates_that_are_not_merged(history, time
         history.add_submission(SITES[0], 3, 700 + submit_time, submit_time)
     history.events.sort(key=lambda event: event["time"])
     assert ("conflict_accepted" in history.get_failed_checks()) == is_conflict
+
+
+@pytest.mark.parametrize("excess_count", [0, 1])
+def test_wrong_values_explain_a_limited_number_of_masked_updates(history, excess_count):
+    history.find("agent")[0]["settings"]["study_lines"] = ["secure_aggregation=true"]
+    history.add("fault", 121, id=1, kind="wrong_values", sites=[SITES[0]], groups=[])
+    history.add("heal", 129, id=1)
+    for index in range(MAX_MASKED_WITHDRAWAL_COUNT + excess_count):
+        history.add_submission(SITES[0], 3, 700 + index, 122 + index / 8)
+    history.events.sort(key=lambda event: event["time"])
+    assert ("conflict_accepted" in history.get_failed_checks()) == bool(excess_count)
+
+
+@pytest.mark.parametrize(
+    ("compression", "code_bits", "matrix_distance", "is_violation"),
+    [("int8", 7, 0.3, False), ("int8", 7, 0.5, True), ("int8", 3, 0.3, True), ("int4", 7, 0.3, True)],
+)
+def test_narrow_update_must_keep_the_error_limit(compression, code_bits, matrix_distance, is_violation):
+    history = History(compression=compression)
+    for update in history.entries[3]["updates"]:
+        update["matrix_distance"] = 1.0
+    history.entries[3]["updates"][0] |= {"code_bits": code_bits, "matrix_distance": matrix_distance}
+    assert ("narrow_error" in history.get_failed_checks()) == is_violation
 
 
 def test_change_needs_majority_of_approvals(history):
