@@ -35,7 +35,9 @@ def site_path(tmp_path_factory):
             for peer in study:
                 peer.wait_for_state("finished")
             if fold == 0:
-                run_command("model", "publish", study[0].path, consortium.model_path, "--name", UNUSUAL_NAME)
+                run_command(
+                    "model", "publish", study[0].path, consortium.model_path, "--name", UNUSUAL_NAME, "--all-tensors"
+                )
             for index, peer in enumerate(study):
                 client = Client(peer.path)
                 client.submit_evaluation(2, {UNUSUAL_NAME: 0.6 + index / 10 + fold / 10}, 100 * (index + 1))

@@ -36,6 +36,7 @@ STATUS = {
     "trainer_state": TrainerState.TRAINING,
     "has_had_trainer": True,
     "is_trainer_queued": False,
+    "agent": None,
 }
 PROGRESS = {
     "submit_seconds": 1.2,
