@@ -52,7 +52,15 @@ def format_change(change: Mapping[str, Any]) -> str:
         return str(change["type"])
     replacement = f" by {change['replacement']}" if "replacement" in change else ""
     site = f" as site {change['site_id']}" if "site_id" in change else ""
-    return f"{change['type']} {change['member']}{replacement} ({change['fingerprint']}){site}"
+    role = f" {change['role']}" if "role" in change else ""
+    return f"{change['type']}{role} {change['member']}{replacement} ({change['fingerprint']}){site}"
+
+
+def format_evaluator_refusal(name: str) -> str:
+    return (
+        f"{name!r} is an evaluator, which only downloads and scores models: it cannot train, vote, publish a model or "
+        "submit statistics; use Client.get_model and Client.submit_evaluation"
+    )
 
 
 def format_approval(approval: str) -> str:

@@ -9,6 +9,7 @@ from swarmledger.api.handling import PEER, create_json_response, get_view, read_
 from swarmledger.api.monitoring import describe_status
 from swarmledger.errors import RequestError
 from swarmledger.peer.agents import is_viable
+from swarmledger.peer.queries import refuse_evaluator
 from swarmledger.protocol.agent_report import AgentReport, AgentState
 
 
@@ -22,6 +23,7 @@ class _ReportBody(msgspec.Struct, forbid_unknown_fields=True):
 
 
 async def put_report(request: web.Request) -> web.Response:
+    refuse_evaluator(request.app[PEER])
     if (report := (await read_json_body(request, _ReportBody, "bad_request")).report) is not None:
         if (state := AgentState.__members__.get(report.state.upper())) is None:
             raise RequestError("bad_request", f"{report.state!r} is not the state of an agent")

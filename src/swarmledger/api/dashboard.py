@@ -66,7 +66,7 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     view = get_view(request)
     history, state, after_round = view.history, view.state, query.after_round
     is_member = view.key in state.members
-    is_unconfirmed = not (state.is_finished or (is_member and peer.replica.quorum.is_recovered))
+    is_unconfirmed = not (state.is_finished or (view.role and peer.replica.quorum.is_recovered))
     has_proposal_records = has_own_records(peer) if is_member else not has_left_study(peer)
     round_numbers = range(max(after_round, state.round - round_limit, history.first_round - 1) + 1, state.round + 1)
     earlier_rounds = sample_rounds(range(max(after_round + 1, history.first_round), round_numbers.start), round_limit)

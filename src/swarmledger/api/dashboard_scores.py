@@ -9,7 +9,7 @@ from swarmledger.api.metric_modes import infer_mode
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Score, Scoreboard
 from swarmledger.ledger.state import StudyState
-from swarmledger.ledger.views import describe_best_round
+from swarmledger.ledger.views import describe_best_round, describe_evaluator_scores
 from swarmledger.peer.evaluations import create_scoreboard
 from swarmledger.peer.peer import Peer
 
@@ -19,7 +19,9 @@ _SERIES_ROUND_COUNT = 50
 _EMPTY_FIELDS: dict[str, Any] = {
     "scores": None,
     "estimate_counts": [],
+    "evaluator_scores": [],
     "selected_score": None,
+    "selected_evaluator_scores": None,
     "score_names": [],
     "reverted_by": [],
     "best": None,
@@ -116,6 +118,7 @@ def _summarize_scores(
     rounds = range(len(scoreboard.origin_rounds))
     numbers = {*sample_rounds(rounds[: -round_count - 1], round_count), *rounds[-round_count - 1 :]}
     numbers.update([best["round"]] if best else [])
+    evaluator_rounds = sorted(scoreboard.index.evaluator_rounds)[-round_count:]
     origin_rounds = [(number, scoreboard.origin_rounds[number]) for number in sorted(numbers)]
     origins = {origin for _, origin in origin_rounds}
     scores = {origin: table for origin, table in scoreboard.iterate_scores(state.members, 0) if origin in origins}
@@ -124,6 +127,11 @@ def _summarize_scores(
         "reverted_by": _list_reverts(scoreboard, sorted(numbers)),
         "scores": [(round_number, values) for round_number, values, _ in tables],
         "estimate_counts": [(round_number, counts) for round_number, _, counts in tables if counts],
+        "evaluator_scores": [
+            (number, descriptions)
+            for number in dict.fromkeys([*evaluator_rounds, rounds[-1]])
+            if (descriptions := describe_evaluator_scores(scoreboard, number))
+        ],
         "score_names": names,
         "best": best,
         "ranking": ranking and ranking._asdict(),
@@ -137,6 +145,7 @@ def _score_round(round_number: int, state: StudyState, scoreboard: Scoreboard) -
     scores = dict(scoreboard.iterate_scores(state.members, origin, origin)).get(origin, {})
     return {
         "selected_score": (round_number, *_split_scores(scores)),
+        "selected_evaluator_scores": (round_number, describe_evaluator_scores(scoreboard, round_number)),
         "reverted_by": _list_reverts(scoreboard, [round_number]),
     }
 

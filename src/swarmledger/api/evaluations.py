@@ -5,7 +5,7 @@ from aiohttp import web
 
 from swarmledger.api.handling import PEER, create_json_response, parse_query, read_json_body
 from swarmledger.api.rounds import ROUND_PATH
-from swarmledger.ledger.views import describe_evaluations
+from swarmledger.ledger.views import create_evaluator_field, describe_evaluations
 from swarmledger.peer.evaluations import create_scoreboard, require_own_evaluations, require_scores, submit_evaluation
 from swarmledger.peer.queries import is_log_confirmed, require_known_end, wait_for_proposed_commands
 from swarmledger.preprocessing import check_preprocessing_fingerprint
@@ -42,8 +42,14 @@ async def get_evaluations(request: web.Request) -> web.Response:
     await require_own_evaluations(peer)
     await require_scores(peer, round_number)
     await wait_for_proposed_commands(peer)
-    evaluations = describe_evaluations(peer.history, create_scoreboard(peer), round_number)
-    return create_json_response({"evaluations": evaluations, "is_confirmed": is_log_confirmed(peer)})
+    scoreboard = create_scoreboard(peer)
+    return create_json_response(
+        {
+            "evaluations": describe_evaluations(peer.history, scoreboard, round_number),
+            **create_evaluator_field(scoreboard, round_number),
+            "is_confirmed": is_log_confirmed(peer),
+        }
+    )
 
 
 READ_ROUTES = [web.get(f"{ROUND_PATH}/evaluations", get_evaluations)]

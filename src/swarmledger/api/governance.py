@@ -11,19 +11,20 @@ from swarmledger.documents import check_depth
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.consortium import check_requested_change
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
-from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, SetFormatVersion, SetLifecycle
+from swarmledger.ledger.governance import AddEvaluator, AddMember, Change, ReplaceMember, SetFormatVersion, SetLifecycle
 from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import (
     has_left_study,
+    refuse_evaluator,
     require_history,
     require_membership,
     require_own_records,
     wait_for_proposed_commands,
 )
-from swarmledger.protocol.admissions import assign_site
+from swarmledger.protocol.admissions import assign_site, check_evaluator_key
 from swarmledger.runtime.tasks import run_shielded_request
 from swarmledger.site.directory import parse_new_member
 
@@ -37,6 +38,7 @@ class _ProposalBody(msgspec.Struct, forbid_unknown_fields=True):
     accept_model_loss: bool = False
     site_id: str | None = None
     exclude_outdated: bool = False
+    role: Literal["member", "evaluator"] = "member"
 
 
 class _ConfirmationQuery(msgspec.Struct):
@@ -58,6 +60,9 @@ async def create_proposal(request: web.Request) -> web.Response:
         raise RequestError("invalid_proposal", '"accept_model_loss" needs a proposal of type "remove" or "replace"')
     if body.exclude_outdated and body.type != "upgrade":
         raise RequestError("invalid_proposal", '"exclude_outdated" needs a proposal of type "upgrade"')
+    if body.role == "evaluator" and (body.type != "add" or body.site_id is not None):
+        raise RequestError("invalid_proposal", 'the role "evaluator" needs a proposal of type "add" without "site_id"')
+    refuse_evaluator(peer)
     if body.type in ("add", "replace"):
         # The site IDs follow from all earlier admissions.
         await require_history(peer, 0 if peer.history.departures else peer.history.first_round)
@@ -106,10 +111,13 @@ async def _propose_with_model_loss(peer: Peer, change: Change) -> dict[str, Any]
 
 def _create_change(peer: Peer, body: _ProposalBody) -> Change:
     match body.type:
+        case "add" if body.role == "evaluator":
+            check_evaluator_key(peer.history, admission := AddEvaluator(parse_new_member(body.record)))
+            return admission
         case "add":
             return assign_site(peer.history, AddMember(parse_new_member(body.record)), body.site_id)
         case "remove":
-            return RemoveMember(*approvals.find_member(peer, body.member))
+            return approvals.create_removal(peer, body.member)
         case "replace":
             joiner = parse_new_member(body.record)
             change = ReplaceMember(*approvals.find_member(peer, body.member, joiner.key), joiner)

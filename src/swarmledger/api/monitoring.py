@@ -25,8 +25,9 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "name": view.name,
         "study_id": state.study_id.hex(),
         "state": "ready" if view.history.genesis.is_consortium and view.state_name == "paused" else view.state_name,
+        "role": view.role,
         "voting": view.is_voting,
-        "trainer": "ended" if state.is_finished else view.status.trainer_state.name.lower(),
+        "trainer": "ended" if state.is_finished or view.role == "evaluator" else view.status.trainer_state.name.lower(),
         "committed_round": state.round,
         "format_version": state.configuration.next_format_version,
         "max_format_version": LEDGER_FORMAT_VERSION,
@@ -34,6 +35,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "model_round": view.model_round,
         "leader": view.leader and view.get_name(view.leader),
         "members": [member.name for member in state.members],
+        "evaluators": [evaluator.name for evaluator in state.evaluators.values()],
         "seconds_left": view.training_seconds,
         "seconds_to_deadline": None if state.is_finished else view.deadline - view.now,
         "round_interval_seconds": state.settings.round_interval_seconds,
@@ -85,6 +87,13 @@ def describe_members(view: PeerView) -> list[dict[str, Any]]:
     return descriptions
 
 
+def describe_evaluators(view: PeerView) -> list[dict[str, Any]]:
+    return [
+        {"name": evaluator.name, "fingerprint": format_fingerprint(key), "online": view.is_reachable(key)}
+        for key, evaluator in view.state.evaluators.items()
+    ]
+
+
 def describe_diagnostics(view: PeerView) -> dict[str, Any]:
     return {
         "warnings": [{"code": alert.code, "message": alert.message} for alert in find_warnings(view)],
@@ -114,7 +123,8 @@ async def get_status(request: web.Request) -> web.Response:
 
 
 async def get_members(request: web.Request) -> web.Response:
-    return create_json_response({"members": describe_members(get_view(request))})
+    view = get_view(request)
+    return create_json_response({"members": describe_members(view), "evaluators": describe_evaluators(view)})
 
 
 async def get_diagnostics(request: web.Request) -> web.Response:

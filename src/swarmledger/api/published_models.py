@@ -16,6 +16,7 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.model_records import PublishedModel, RetractModel, ScoreModel
 from swarmledger.ledger.commands.published_models import describe_published_model
 from swarmledger.ledger.shared_files import FileId, get_model_id
+from swarmledger.peer.evaluations import require_own_evaluations
 from swarmledger.peer.file_copies import wait_for_copies
 from swarmledger.peer.published_models import get_published_model, publish_model, submit_model_operation
 from swarmledger.peer.queries import refuse_if_forked, require_known_end, wait_for_leader_log
@@ -34,6 +35,7 @@ async def get_models(request: web.Request) -> web.Response:
     peer = request.app[PEER]
     refuse_if_forked(peer)
     require_known_end(peer)
+    await require_own_evaluations(peer)
     await wait_for_leader_log(peer)
     models = peer.history.state.command_state.published_models
     return create_json_response({"models": [describe_published_model(model) for model in models]})

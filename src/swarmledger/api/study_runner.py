@@ -3,6 +3,7 @@
 A study that has nothing left to do is *suspended*: its peer is stopped, and a file has its last status. A request
 with its token resumes it, and so does a member's hello, or its `ResumeRequest` if this site cannot be dialed. A peer
 that another member has resumed is *passive*. It resumes nobody, so the members cannot keep each other running.
+An evaluator needs a majority, so its hello resumes the study, and its heartbeats count as requests.
 """
 
 import asyncio
@@ -58,6 +59,7 @@ class StudySummary(msgspec.Struct):
     committed_round: int | None = None
     decision_count: int = 0
     scores: dict[str, list[tuple[int, float]]] = {}
+    evaluator_keys: list[bytes] = []
 
 
 class StudyRunner:
@@ -298,7 +300,8 @@ class StudyRunner:
                 self._usage.reservation = Reservation() if state.is_finished else reservation
             has_work = self._has_work(peer)
             idle_at = idle_at if has_work else now
-            if self.endpoint.is_busy or (has_work and (now > idle_at + IDLE_SECONDS / 2 or not state.is_finished)):
+            is_requested = self.endpoint.is_busy or not peer.replica.detector.online.keys().isdisjoint(state.evaluators)
+            if is_requested or (has_work and (now > idle_at + IDLE_SECONDS / 2 or not state.is_finished)):
                 self._active_at = now
             if has_work or _is_needed_by_member(peer):
                 self._resumed_at = now
@@ -308,7 +311,9 @@ class StudyRunner:
             if now > max(self._active_at, self._resumed_at) + IDLE_SECONDS:
                 await self.update_scores()
                 if await self._report_decisions(peer) and self._active_at < now and peer.history.state is state:
-                    self._summary = msgspec.structs.replace(self.get_summary(), decision_count=len(state.decisions))
+                    self._summary = msgspec.structs.replace(
+                        self.get_summary(), decision_count=len(state.decisions), evaluator_keys=list(state.evaluators)
+                    )
                     # A request from now on waits for the next peer.
                     self.peer, self._is_suspended = None, True
                     return

@@ -172,10 +172,13 @@ class StudySupervisor:
     def _handle_hello(self, key: Key, hello: Hello) -> bool:
         """A site that is linked in the consortium has the right release and consortium, and needs no diagnosis."""
         for proposal, _, study in iterate_studies(get_catalog(self.root)):
-            if study.study_id == hello.study_id and any(consent.key == key for consent in proposal.consents):
-                if study.name in self.runners and not hello.is_passive:
-                    self.runners[study.name].handle_hello()
-                return True
+            if study.study_id == hello.study_id:
+                runner = self.runners.get(study.name)
+                is_evaluator = runner is not None and key in runner.get_summary().evaluator_keys
+                if is_evaluator or any(consent.key == key for consent in proposal.consents):
+                    if runner is not None and not hello.is_passive:
+                        runner.handle_hello()
+                    return True
         return key in self.root.links.by_key and bool(hello.study_id)
 
     async def _follow_invitations(self) -> None:

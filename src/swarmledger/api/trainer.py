@@ -8,6 +8,7 @@ from aiohttp import web
 
 from swarmledger.api.handling import PEER, create_json_response
 from swarmledger.peer.peer import Peer
+from swarmledger.peer.queries import refuse_evaluator
 
 # A proxy closes a connection without data. The trainer's kernel acknowledges the data also while its process is busy.
 _KEEPALIVE_SECONDS = 2
@@ -17,7 +18,7 @@ _LEASE_HEADER = "X-Lease"
 
 
 async def start_training(request: web.Request) -> web.Response:
-    peer = request.app[PEER]
+    refuse_evaluator(peer := request.app[PEER])
     await peer.trainer.record_training()
     return _create_state_response(peer)
 
@@ -36,7 +37,7 @@ async def release_leases(request: web.Request) -> web.Response:
 
 async def hold_lease(request: web.Request) -> web.StreamResponse:
     """The response never ends. aiohttp cancels this handler when the connection closes."""
-    peer = request.app[PEER]
+    refuse_evaluator(peer := request.app[PEER])
     response = web.StreamResponse()
     _enable_keepalive(request)
     with peer.trainer.hold_lease(request.headers.get(_LEASE_HEADER)):

@@ -14,6 +14,7 @@ from swarmledger.cli.options import (
     NumberRange,
     consortium_option,
     json_option,
+    role_option,
     site_argument,
 )
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table, show_progress
@@ -156,6 +157,7 @@ def genesis_command(
 @click.option("--model", "model_path", type=MODEL_PATH, help="The initial model. One founder must supply it.")
 @_address_option("--seed", "seeds", multiple=True, help="A current member. Repeatable.")
 @click.option("--study-id", help="Refuse a genesis with another study ID.")
+@role_option
 @json_option
 def join_command(
     site_directory: Path,
@@ -163,6 +165,7 @@ def join_command(
     model_path: Path | None,
     seeds: tuple[str, ...],
     study_id: str | None,
+    role: str,
     as_json: bool,
 ) -> None:
     """Install a study's genesis in a site directory."""
@@ -172,7 +175,7 @@ def join_command(
     key = site.read_public_key()
     model = ModelFile(model_path) if model_path else None
     with show_progress("Storing the model", model.layout.data_size if model else 0) as advance:
-        join_study(site, genesis, model, seeds, advance)
+        join_study(site, genesis, model, seeds, advance, is_evaluator=role == "evaluator")
     site.update_member_key()
     is_founder = any(founder.key == key for founder in genesis.founders)
     result = {"study_id": hash_value(genesis).hex(), "study": genesis.settings.name, "is_founder": is_founder}
@@ -181,7 +184,8 @@ def join_command(
         return
     print_fields(result)
     if not is_founder:
-        print_line(f"The members admit this site's {MEMBER_NAME} with `swarmledger member add` or `member replace`.")
+        command = "add --role evaluator`" if role == "evaluator" else "add` or `member replace`"
+        print_line(f"The members admit this site's {MEMBER_NAME} with `swarmledger member {command}.")
     print_line(f"Start the peer with `swarmledger run {site.path}`.")
 
 

@@ -9,7 +9,7 @@ import msgspec
 
 from swarmledger.cli import studies
 from swarmledger.cli.assignments import find_value, parse_values, split_assignments
-from swarmledger.cli.options import INPUT_FILE, ROUND_NUMBER, json_option, parse_proposal_id, site_argument
+from swarmledger.cli.options import INPUT_FILE, ROUND_NUMBER, json_option, parse_proposal_id, role_option, site_argument
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table
 from swarmledger.cli.proposal_output import print_proposal, print_proposals
 from swarmledger.client.http import ApiConnection
@@ -38,10 +38,12 @@ def member_command() -> None:
 @site_argument
 @_member_argument
 @_site_id_option
+@role_option
 @json_option
-def add_member(site_directory: Path, member_path: Path, site_id: str | None, as_json: bool) -> None:
-    """Propose and approve the admission of a site."""
-    _propose_admission(site_directory, {"type": "add"}, member_path, site_id, as_json)
+def add_member(site_directory: Path, member_path: Path, site_id: str | None, role: str, as_json: bool) -> None:
+    """Propose and approve the admission of a site. An evaluator can also be admitted after the finish."""
+    change = {"type": "add"} | ({} if role == "member" else {"role": role})
+    _propose_admission(site_directory, change, member_path, site_id, as_json)
 
 
 @member_command.command("remove")
@@ -50,7 +52,7 @@ def add_member(site_directory: Path, member_path: Path, site_id: str | None, as_
 @_model_loss_option
 @json_option
 def remove_member(site_directory: Path, name: str, accept_model_loss: bool, as_json: bool) -> None:
-    """Propose and approve the removal of a member. A member may remove itself alone."""
+    """Propose and approve the removal of a member or an evaluator. A member may remove itself alone."""
     change = {"type": "remove", "member": normalize_name(name)}
     _propose_change(site_directory, {**change, "accept_model_loss": True} if accept_model_loss else change, as_json)
 
@@ -76,7 +78,7 @@ def replace_member(
 @site_argument
 @json_option
 def list_members(site_directory: Path, as_json: bool) -> None:
-    """List the members of the open round."""
+    """List the members of the open round, and the evaluators."""
     response = ApiConnection.from_site(site_directory).request_json("GET", "/v1/members")
     if as_json:
         print_json(response)
@@ -84,6 +86,9 @@ def list_members(site_directory: Path, as_json: bool) -> None:
     columns = ("name", "fingerprint", "address", "online", "voting", "version")
     rows = [[member[column] for column in columns] for member in response["members"]]
     print_table([[column.upper() for column in columns], *rows])
+    if rows := [[item["name"], item["fingerprint"], item["online"]] for item in response.get("evaluators", ())]:
+        print_line("")
+        print_table([["EVALUATOR", "FINGERPRINT", "ONLINE"], *rows])
 
 
 @click.group("study")

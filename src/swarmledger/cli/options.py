@@ -24,6 +24,12 @@ DIRECTORY = _DirectoryPath(file_okay=False, path_type=Path)
 ROUND_NUMBER = click.IntRange(min=0)
 
 site_argument = click.argument("site_directory", metavar="SITE_DIR", type=DIRECTORY)
+role_option = click.option(
+    "--role",
+    type=click.Choice(["member", "evaluator"]),
+    default="member",
+    help="An evaluator downloads and scores models, and neither trains nor votes.",
+)
 consortium_option = click.option(
     "--consortium", "is_consortium", is_flag=True, help="Found a consortium, which runs many studies and has no model."
 )

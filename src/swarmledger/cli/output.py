@@ -5,6 +5,7 @@ import json
 import sys
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any
 
 import click
 
@@ -65,3 +66,19 @@ def show_progress(label: str, total: int) -> Iterator[Callable[[int], None]]:
         length=total, label=label, file=sys.stderr, hidden=not (total and sys.stderr.isatty())
     ) as bar:
         yield bar.update
+
+
+def format_score_rows(evaluation: dict[str, Any]) -> list[list[Any]]:
+    """Return one row for each sample count of a site's metrics."""
+    texts_by_count: dict[int | None, list[str]] = {}
+    for name, value in evaluation["metrics"].items():
+        count = evaluation.get("sample_counts", {}).get(name, evaluation["sample_count"])
+        texts_by_count.setdefault(count, []).append(f"{name}={value:g}")
+    return [[evaluation["member"], count, " ".join(texts)] for count, texts in texts_by_count.items()]
+
+
+def print_evaluator_scores(scores: list[dict[str, Any]]) -> None:
+    if scores:
+        print_table(
+            [["EVALUATOR", "SAMPLE COUNT", "METRICS"], *(row for item in scores for row in format_score_rows(item))]
+        )

@@ -174,6 +174,11 @@ def _summarize_status(status: dict[str, Any]) -> dict[str, object]:
     }
     if "studies" in status:
         return {name: value for name, value in fields.items() if name not in _TRAINING_FIELDS}
+    if status.get("role") == "evaluator":
+        fields = {"name": status["name"], "role": "evaluator"} | fields
+        del fields["trainer"], fields["last_merged_round"], fields["seconds_left"]
+    if evaluators := status.get("evaluators"):
+        fields["evaluators"] = f"{len(evaluators)} ({format_list(evaluators)})"
     if code := status.get("code"):
         fields["code"] = f"{code['hash'][:16]}, {format_approval(code['approval'])}: {shlex.join(code['command'])}"
     if catch_up := status["catch_up"]:

@@ -8,9 +8,8 @@ from pathlib import Path
 import click
 
 from swarmledger.cli.options import DIRECTORY, MODEL_PATH, json_option
-from swarmledger.cli.output import print_json, print_result, print_table, show_progress
+from swarmledger.cli.output import format_score_rows, print_json, print_line, print_result, print_table, show_progress
 from swarmledger.cli.records import print_fork_notice
-from swarmledger.cli.verification import format_score_rows
 from swarmledger.client.http import ApiConnection
 from swarmledger.client.model import TRANSFER_TIMEOUT_SECONDS, format_model_path
 from swarmledger.errors import SwarmLedgerError
@@ -103,6 +102,10 @@ def list_command(study_directory: Path, as_json: bool) -> None:
         score_rows = [row for item in model["evaluations"] for row in format_score_rows(item)] or [[None] * 3]
         rows += ([model["name"], model["publisher"], model["is_retracted"], *row] for row in score_rows)
     print_table(rows)
+    scores = [(model["name"], item) for model in models for item in model.get("evaluator_scores", ())]
+    if rows := [[name, *row] for name, item in scores for row in format_score_rows(item)]:
+        print_line("")
+        print_table([["MODEL", "EVALUATOR", "SAMPLE COUNT", "METRICS"], *rows])
 
 
 def _open_study(study_directory: Path) -> Site:

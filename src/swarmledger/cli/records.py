@@ -12,6 +12,7 @@ import click
 
 from swarmledger.cli.options import DIRECTORY, OUTPUT_FILE, ROUND_NUMBER, NumberRange, json_option, site_argument
 from swarmledger.cli.output import (
+    print_evaluator_scores,
     print_fields,
     print_json,
     print_line,
@@ -23,7 +24,7 @@ from swarmledger.cli.spreadsheet import write_csv
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import open_atomically
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.views import describe_best_round, describe_entry
+from swarmledger.ledger.views import describe_best_round, describe_change, describe_entry
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.shards import open_shards
@@ -73,6 +74,10 @@ def log_command(
         else:
             header = ["ROUND", "TIME (UTC)", "LEADER", "MEMBERS", "UPDATES", "MODEL HASH", "NOTES"]
             print_table(itertools.chain([header], map(_format_entry_row, entries)))
+            for item in reader.command_state.evaluator_changes:
+                if item.round > reader.committed_round:
+                    change = format_change(describe_change(item.proposal.change))
+                    print_line(f"After round {reader.committed_round}: {change}")
         reader.check_database()
 
 
@@ -253,6 +258,8 @@ def _print_best_round(best: dict[str, Any], as_json: bool) -> None:
     if as_json:
         print_json(best)
         return
+    evaluator_scores = best.pop("evaluator_scores", [])
     print_fields(best | {field: format_list(best[field]) for field in ("members_without_score", "estimated_members")})
     if (pruned_round := best["better_pruned_round"]) is not None:
         print_line(f"The retention policy has pruned the model of round {pruned_round}, which has the best score.")
+    print_evaluator_scores(evaluator_scores)

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.site.site_rounds import SiteRound
+from swarmledger.site.site_rounds import EVALUATOR_OUTCOME, SiteRound
 from swarmledger.text import escape_text
 
 try:
@@ -29,7 +29,9 @@ _BATCH_EVENT_COUNT = 20_000
 
 def write_runs(directory: Path, rows: Iterable[SiteRound], scores: Mapping[int, Mapping[str, float]]) -> int:
     """Replace the event files of an earlier export, keep all other files, and return the number of runs."""
-    outdated_paths = [path for run in ("study", "sites/*") for path in directory.glob(f"{run}/events.*{_FILE_SUFFIX}")]
+    outdated_paths = [
+        path for run in ("study", "sites/*", "evaluators/*") for path in directory.glob(f"{run}/events.*{_FILE_SUFFIX}")
+    ]
     file_name, events, runs = (
         f"events.out.tfevents.{time.time_ns()}{_FILE_SUFFIX}",
         _iterate_events(rows, scores),
@@ -64,9 +66,10 @@ def _iterate_events(
         }
         fields = {"sample_count": row.sample_count, "step_count": row.step_count, "distance": row.distance}
         scalars |= {f"update/{name}": value for name, value in fields.items() if value is not None}
-        if row.outcome is not None:
+        parent = "evaluators" if row.outcome == EVALUATOR_OUTCOME else "sites"
+        if row.outcome not in (None, EVALUATOR_OUTCOME):
             scalars["update/is_merged"] = row.outcome == "merged"
-        yield f"sites/{_get_directory_name(row.member)}", _encode_event(row.round, times, scalars)
+        yield f"{parent}/{_get_directory_name(row.member)}", _encode_event(row.round, times, scalars)
     for round_number in sorted(scores.keys() & times.keys()):
         scalars = {f"evaluation/{name}": value for name, value in scores[round_number].items()}
         yield "study", _encode_event(round_number, times, scalars)

@@ -6,7 +6,15 @@ from typing import Any
 import click
 
 from swarmledger.cli.options import DIRECTORY, INPUT_FILE, MODEL_PATH, OUTPUT_FILE, json_option, site_argument
-from swarmledger.cli.output import print_fields, print_json, print_line, print_table, show_progress
+from swarmledger.cli.output import (
+    format_score_rows,
+    print_evaluator_scores,
+    print_fields,
+    print_json,
+    print_line,
+    print_table,
+    show_progress,
+)
 from swarmledger.cli.records import print_fork_notice, verify_stored_models
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors
@@ -210,13 +218,9 @@ def _print_summary(summary: dict[str, Any], as_json: bool, conclusion: str) -> N
     if evaluations := summary.get("evaluations"):
         rows = [row for evaluation in evaluations for row in format_score_rows(evaluation)]
         print_table([["EVALUATED BY", "SAMPLE COUNT", "METRICS"], *rows])
+    for item in summary.get("evaluators", ()):
+        removal = f", and removed in round {item['removed_in_round']}" if item["removed_in_round"] else ""
+        subject = f"The evaluator {item['name']} ({item['fingerprint']})"
+        print_line(f"{subject} was admitted in round {item['admitted_in_round']}{removal}.")
+    print_evaluator_scores(summary.get("evaluator_scores", []))
     print_line(conclusion)
-
-
-def format_score_rows(evaluation: dict[str, Any]) -> list[list[Any]]:
-    """Return one row for each sample count of a site's metrics."""
-    texts_by_count: dict[int | None, list[str]] = {}
-    for name, value in evaluation["metrics"].items():
-        count = evaluation.get("sample_counts", {}).get(name, evaluation["sample_count"])
-        texts_by_count.setdefault(count, []).append(f"{name}={value:g}")
-    return [[evaluation["member"], count, " ".join(texts)] for count, texts in texts_by_count.items()]

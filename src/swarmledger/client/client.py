@@ -33,8 +33,9 @@ from swarmledger.client.statistics import create_submission, fetch_total, send_s
 from swarmledger.client.task import Outcome, Task, fetch_outcome
 from swarmledger.client.update import Metrics, create_evaluation
 from swarmledger.code_hash import check_code_hash, get_declared_code_hash
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.preprocessing import check_preprocessing_fingerprint
+from swarmledger.text import format_evaluator_refusal
 
 TERMINAL_STATES = frozenset({"finished", "removed"})
 _LONG_POLL_SECONDS = 5.0
@@ -156,8 +157,13 @@ class Client:
         self._send_evaluation(f"/v1/rounds/{round_number}", create_evaluation(metrics, sample_count), timeout_seconds)
 
     def get_evaluations(self, round_number: int) -> list[dict[str, Any]]:
-        """Return the `member`, `sample_count` and `metrics` of every score of the model of `round_number`."""
+        """Return the `member`, `sample_count` and `metrics` of every member's score of a round's model."""
         return list(self._connection.request_json("GET", f"/v1/rounds/{round_number}/evaluations")["evaluations"])
+
+    def get_evaluator_scores(self, round_number: int) -> list[dict[str, Any]]:
+        """Return the evaluators' scores of the model of `round_number`, with the fields of `get_evaluations`."""
+        document = self._connection.request_json("GET", f"/v1/rounds/{round_number}/evaluations")
+        return list(document.get("evaluator_scores", ()))
 
     def list_published_models(self) -> list[dict[str, Any]]:
         """Return the `name`, `model_hash`, `publisher`, `is_retracted` and `evaluations` of each published model."""
@@ -302,6 +308,8 @@ class Client:
     def _fetch_trainer_status(self) -> Status:
         """Refuse other preprocessing or code before any training. A peer that is behind may have outdated settings."""
         status = self.get_status()
+        if status.get("role") == "evaluator" and status["state"] not in ("recovering", "no_quorum"):
+            raise RequestError("not_member", format_evaluator_refusal(status["name"]))
         if status["state"] in ("ready", "paused", "finished") or self._can_train(status):
             check_preprocessing_fingerprint(self._preprocessing_fingerprint, status.get("preprocessing_fingerprint"))
         # A dry run may test code that is not proposed yet.

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.governance import Change, JoinChange, SetLifecycle, SetSettings
+from swarmledger.ledger.governance import AddEvaluator, Change, JoinChange, SetLifecycle, SetSettings
 from swarmledger.ledger.history import History
 
 _CONSORTIUM_SETTINGS = "round_interval_seconds", "max_group_size", "max_rollback_count"
@@ -18,6 +18,8 @@ def check_consortium_settings(keys: Iterable[str]) -> None:
 def check_requested_change(history: History, change: Change) -> None:
     if history.genesis.is_consortium and isinstance(change, SetLifecycle):
         raise LedgerError("a consortium has no rounds; pass the directory of a study, SITE_DIR/studies/NAME")
+    if history.genesis.is_consortium and isinstance(change, AddEvaluator):
+        raise LedgerError("an evaluator belongs to one study; pass the directory of that study, SITE_DIR/studies/NAME")
     if history.genesis.is_consortium and isinstance(change, SetSettings):
         check_consortium_settings(change.values)
     if history.genesis.origin is not None and isinstance(change, JoinChange):

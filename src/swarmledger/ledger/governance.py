@@ -6,6 +6,7 @@ subject with one of its own, the ID of that proposal never recurs, and its appro
 """
 
 import dataclasses
+import functools
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
@@ -37,6 +38,17 @@ class ReplaceMember(Record, frozen=True, tag="replace_member"):
     site_id: Key = b""
 
 
+class AddEvaluator(Record, frozen=True, tag="add_evaluator"):
+    """See `ledger/evaluators.py`."""
+
+    member: Member
+
+
+class RemoveEvaluator(Record, frozen=True, tag="remove_evaluator"):
+    name: str
+    key: Key
+
+
 class SetSettings(Record, frozen=True, tag="set_settings"):
     values: dict[str, Any]
 
@@ -64,10 +76,13 @@ class SetFormatVersion(Record, frozen=True, tag="set_format_version"):
 
 
 LIFECYCLE_ACTIONS = ("pause", "resume", "finish")
+# An evaluator connects to each member of one group.
+MAX_EVALUATOR_COUNT = 32
 
 JoinChange = AddMember | ReplaceMember
 MembershipChange = AddMember | ReplaceMember | RemoveMember
-Change = AddMember | ReplaceMember | RemoveMember | SetSettings | SetLifecycle | Revert | SetFormatVersion
+EvaluatorChange = AddEvaluator | RemoveEvaluator
+Change = MembershipChange | EvaluatorChange | SetSettings | SetLifecycle | Revert | SetFormatVersion
 
 
 class Proposal(Record, frozen=True):
@@ -127,6 +142,16 @@ class Configuration:
     generations: Mapping[bytes, int]
     next_format_version: int = BASE_FORMAT_VERSION
     """The format in which a leader writes the next entry."""
+    evaluators: tuple[Member, ...] = ()
+
+    @functools.cached_property
+    def evaluators_by_key(self) -> dict[Key, Member]:
+        return {evaluator.key: evaluator for evaluator in self.evaluators}
+
+    def find_name(self, key: Key) -> str | None:
+        """Return the name of a member or an evaluator."""
+        record = self.members.get_member(key) if key in self.members else self.evaluators_by_key.get(key)
+        return None if record is None else record.name
 
     def get_generation(self, change: Change) -> int:
         counter_names = (change, *_iterate_counter_names(change, is_raised=False))
@@ -160,9 +185,9 @@ def _iterate_counter_names(change: Change, *, is_raised: bool) -> Iterator[tuple
                 yield "setting_table", dotted_key
             while dotted_key := dotted_key.rpartition(".")[0]:
                 yield "setting_table" if is_raised else "setting", dotted_key
-    if isinstance(change, RemoveMember | ReplaceMember):
+    if isinstance(change, RemoveMember | ReplaceMember | RemoveEvaluator):
         yield from (("member_key", change.key), ("member_name", change.name))
-    if isinstance(change, JoinChange):
+    if isinstance(change, JoinChange | AddEvaluator):
         yield from (("member_key", change.member.key), ("member_name", change.member.name))
     if isinstance(change, SetLifecycle | Revert):
         yield "study", "model" if isinstance(change, Revert) else "lifecycle"
@@ -223,6 +248,8 @@ def apply_proposal(
 
 def apply_change(configuration: Configuration, change: Change, format_version: int | None = None) -> Configuration:
     """Return the configuration after `change`, with the same `generations`. `format_version` is that of its entry."""
+    if isinstance(change, EvaluatorChange):
+        return dataclasses.replace(configuration, evaluators=_change_evaluators(configuration, change))
     if configuration.is_finished:
         raise LedgerError("the study is finished")
     if isinstance(change, Revert):
@@ -239,6 +266,8 @@ def apply_change(configuration: Configuration, change: Change, format_version: i
     if isinstance(change, SetSettings):
         settings = update_settings(settings, change.values, format_version or configuration.next_format_version)
     else:
+        if isinstance(change, JoinChange):
+            _check_distinct(change.member, configuration.evaluators, "evaluator")
         apply_membership_change(members, change)
     return dataclasses.replace(configuration, settings=settings, members=create_member_set(members, settings))
 
@@ -262,6 +291,10 @@ def is_in_effect(configuration: Configuration, model_hash: bytes, change: Change
             return key not in members and members.find_by_name(name) is None
         case ReplaceMember(_, key, member):
             return key not in members and is_in_effect(configuration, model_hash, AddMember(member))
+        case AddEvaluator(member):
+            return any((item.name, item.key) == (member.name, member.key) for item in configuration.evaluators)
+        case RemoveEvaluator(name, key):
+            return not any(item.name == name or item.key == key for item in configuration.evaluators)
         case SetSettings(values):
             return _has_values(configuration.settings, values, configuration.next_format_version)
         case SetFormatVersion(format_version):
@@ -305,6 +338,29 @@ def _apply_lifecycle(configuration: Configuration, action: str) -> Configuration
     return dataclasses.replace(configuration, is_paused=action == "pause")
 
 
+def _change_evaluators(configuration: Configuration, change: EvaluatorChange) -> tuple[Member, ...]:
+    evaluators = configuration.evaluators
+    if isinstance(change, RemoveEvaluator):
+        remaining = tuple(item for item in evaluators if (item.name, item.key) != (change.name, change.key))
+        if remaining == evaluators:
+            raise LedgerError(f"{change.name!r} is not an evaluator")
+        return remaining
+    check_member(change.member)
+    _check_distinct(change.member, configuration.members, "member")
+    _check_distinct(change.member, evaluators, "evaluator")
+    if len(evaluators) >= MAX_EVALUATOR_COUNT:
+        raise LedgerError(f"the study has {len(evaluators)} evaluators, which is the limit")
+    return (*evaluators, change.member)
+
+
+def _check_distinct(record: Member, others: Iterable[Member], role: str) -> None:
+    for other in others:
+        if other.key == record.key:
+            raise LedgerError(f"the key of {record.name!r} already belongs to the {role} {other.name!r}")
+        if other.name == record.name:
+            raise LedgerError(f"{'an' if role == 'evaluator' else 'a'} {role} is already named {other.name!r}")
+
+
 def apply_membership_change(members: list[Member], change: MembershipChange) -> None:
     """Change `members` in place. At most one other member changes its index, which keeps the groups stable."""
     if isinstance(change, AddMember):
@@ -320,9 +376,7 @@ def apply_membership_change(members: list[Member], change: MembershipChange) -> 
         members.pop()
         return
     check_member(change.member)
-    for other_index, other in enumerate(members):
-        if other.key == change.member.key:
-            raise LedgerError(f"the key of {change.member.name!r} already belongs to the member {other.name!r}")
-        if other.name == change.member.name and other_index != index:
-            raise LedgerError(f"a member is already named {other.name!r}")
+    # A replacement may keep the name, but not the key.
+    is_name_kept = isinstance(change, ReplaceMember) and change.key != change.member.key
+    _check_distinct(change.member, members[:index] + members[index + is_name_kept :], "member")
     members[index : index + 1] = [change.member]

@@ -10,9 +10,16 @@ import msgspec
 
 from swarmledger.ledger.checkpoint import Departure, record_departures
 from swarmledger.ledger.encoding import LedgerError, encode_value
-from swarmledger.ledger.entry import Decision, Entry, Evaluation, ExclusionReason, UpdateHeader
+from swarmledger.ledger.entry import Decision, Entry, Evaluation, ExclusionReason, Position, UpdateHeader
 from swarmledger.ledger.genesis import Genesis
-from swarmledger.ledger.governance import Change, MembershipChange, ReplaceMember, compute_proposal_id, find_revert
+from swarmledger.ledger.governance import (
+    Change,
+    MembershipChange,
+    Proposal,
+    ReplaceMember,
+    compute_proposal_id,
+    find_revert,
+)
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.outliers import Divergence, find_divergences
 from swarmledger.ledger.reports import get_data_size
@@ -122,6 +129,7 @@ class History:
         self.last_updates: tuple[UpdateHeader, ...] = ()
         """Those of the last merge."""
         self.sample_counts: dict[Key, int] = {}
+        self._record_evaluator_changes(0)
 
     @property
     def is_complete(self) -> bool:
@@ -161,9 +169,12 @@ class History:
         if complete.state.entry_hash != self.state.entry_hash:
             raise LedgerError(f"the entries up to round {complete.state.round} lead to another entry than this peer's")
         vars(self).update(vars(complete), state=self.state)
+        self._record_evaluator_changes(0)
 
     def append_decision(self, decision: Decision, next_state: StudyState | None = None) -> None:
+        known_count = len(self.state.command_state.evaluator_changes)
         self.state = next_state or apply_decision(self.state, decision)
+        self._record_evaluator_changes(known_count)
 
     def append_entry(self, entry: Entry, next_state: StudyState | None = None) -> list[tuple[int, bytes]]:
         """Advance by one committed entry, and return the (round, model hash) pairs that leave retention."""
@@ -172,12 +183,15 @@ class History:
             raise LedgerError(f"entry {entry.round} reverts to a model that round {revert.round} does not have")
         next_state = next_state or apply_entry(self.state, entry)
         previous = self.previous_state = apply_decisions(self.state, entry)
+        known_count = len(self.state.command_state.evaluator_changes)
         self.state = next_state
+        self._record_evaluator_changes(known_count)
         self.last_entry = entry
         self.model_hashes.append(entry.model_hash)
         self.scoreboard.add_entry(entry)
         self._record_updates(entry, previous.members)
-        if entry.proposals or entry.incarnation_claims or any(item.incarnation_claims for item in entry.decisions):
+        has_claims = entry.incarnation_claims or any(item.incarnation_claims for item in entry.decisions)
+        if entry.proposals or has_claims or self.list_evaluator_proposals(entry.round):
             self.change_rounds.append(entry.round)
         if entry.proposals:
             self._record_proposals(entry, previous)
@@ -212,6 +226,22 @@ class History:
             return self.state.members.get_member(key).name
         return self.departures[key].name if key in self.departures else None
 
+    def has_left(self, key: Key) -> bool:
+        """Return whether `key` is that of a former member or a former evaluator."""
+        return key in self.departures or key in self.state.former_evaluators
+
+    def get_removal_end(self, key: Key) -> Position:
+        """Return the round that removed a former member or evaluator, and how many of its decisions it may read."""
+        if key in self.departures:
+            return self.departures[key].round, 0
+        removal = self.state.former_evaluators[key].removal
+        assert removal is not None
+        return removal.round, removal.index + 1
+
+    def list_evaluator_proposals(self, round_number: int) -> list[Proposal]:
+        """Return the changes of the evaluators that a round's decisions and its entry have applied."""
+        return [item.proposal for item in self.state.command_state.evaluator_changes if item.round == round_number]
+
     def list_names(self, keys: Iterable[Key]) -> list[str]:
         """A learner has no name in the ledger yet, so it is listed by its fingerprint."""
         return [self.find_name(key) or format_fingerprint(key) for key in keys]
@@ -220,6 +250,10 @@ class History:
         """Return whether an entry has `evaluation`, or newer ones with all of its metrics."""
         is_committed = evaluation.round <= self.state.round
         return is_committed and self.scoreboard.has_evaluation(evaluation)
+
+    def _record_evaluator_changes(self, first_index: int) -> None:
+        for item in self.state.command_state.evaluator_changes[first_index:]:
+            self.applied_proposal_rounds[compute_proposal_id(self.state.study_id, item.proposal)] = item.round
 
     def _record_updates(self, entry: Entry, members: MemberSet) -> None:
         if revert := find_revert(entry.proposals):

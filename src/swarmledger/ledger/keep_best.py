@@ -171,7 +171,7 @@ class BestModels:
             self._policy, self._known_size_count, self._candidates = policy, known_size_count, {}
         is_full = len(entry.evaluations) == MAX_ENTRY_EVALUATION_COUNT
         self._first_incomplete_round = entry.evaluations[-1].round if is_full else math.inf
-        reports = [(item.signer, item.round) for item in entry.list_evaluations()]
+        reports = [(item.signer, item.round) for item in entry.list_evaluations() if not item.is_evaluator]
         reports += ((item.signer, entry.round - 1) for item in entry.updates if item.base_model_metrics)
         for key, round_number in reports:
             state.report_rounds[key] = entry.round

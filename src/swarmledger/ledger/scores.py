@@ -1,7 +1,7 @@
 """What the sites measured on each model, and the one definition of a model's score.
 
 A model is identified by the round that produced it, its origin round. A site is represented by its newest key
-(`sites.py`).
+(`sites.py`). The evaluators' reports have rows of their own, which only `get_evaluator_scores` reads.
 """
 
 import bisect
@@ -76,6 +76,8 @@ class ScoreIndex(msgspec.Struct):
     `keep_best` may have decided on the models before that round, so their weights must not change.
     """
     sites: SiteRegistry = msgspec.field(default_factory=SiteRegistry)
+    evaluator_rounds: set[int] = set()
+    """The origin rounds that have an evaluator's report."""
 
 
 class Scoreboard:
@@ -119,11 +121,13 @@ class Scoreboard:
 
     def add_reports(self, round_number: int, records: Iterable[UpdateHeader | Evaluation]) -> None:
         """Record evaluations of a round's model, and the scores in updates that were trained from it."""
-        origin_round, index = self.origin_rounds[round_number], self.index
-        new_reports = [
-            (self._get_site_index(record.signer), create_report(record, index.data_sizes.get(record.signer, 0)))
-            for record in records
-        ]
+        origin_round, index, new_reports = self.origin_rounds[round_number], self.index, []
+        for record in records:
+            if isinstance(record, Evaluation) and record.is_evaluator:
+                self._add_evaluator_report(origin_round, record)
+            else:
+                report = create_report(record, index.data_sizes.get(record.signer, 0))
+                new_reports.append((self._get_site_index(record.signer), report))
         if not new_reports:
             return
         row = dict(self._get_row(origin_round))
@@ -160,7 +164,16 @@ class Scoreboard:
 
     def has_evaluation(self, evaluation: Evaluation) -> bool:
         """Return whether adding `evaluation` of a committed round would change nothing."""
-        return is_superseded(create_report(evaluation), self.list_site_reports(evaluation.signer, evaluation.round))
+        if evaluation.is_evaluator:
+            reports = self._get_evaluator_row(self.origin_rounds[evaluation.round]).get(evaluation.evaluator_name, [])
+        else:
+            reports = self.list_site_reports(evaluation.signer, evaluation.round)
+        return is_superseded(create_report(evaluation), reports)
+
+    def get_evaluator_scores(self, round_number: int) -> dict[str, SiteScores]:
+        """Return each evaluator's scores under its name."""
+        row = self._get_evaluator_row(self.origin_rounds[round_number])
+        return {name: index_reports(reports) for name, reports in row.items()}
 
     def get_site_scores(self, round_number: int, format_version: int = LEDGER_FORMAT_VERSION) -> dict[Key, SiteScores]:
         """Return each site's scores under its newest key.
@@ -303,6 +316,16 @@ class Scoreboard:
         """Return the ascending reports of each site index."""
         content = self._is_scored(origin_round) and self._rows.get_row(f"scores/{origin_round}")
         return _decode_row(content) if content else {}
+
+    def _add_evaluator_report(self, origin_round: int, evaluation: Evaluation) -> None:
+        row, name = self._get_evaluator_row(origin_round), evaluation.evaluator_name
+        row[name] = compact_reports([*row.get(name, ()), create_report(evaluation)])
+        self._rows.set_row(f"evaluator-scores/{origin_round}", msgspec.msgpack.encode(row))
+        self.index.evaluator_rounds.add(origin_round)
+
+    def _get_evaluator_row(self, origin_round: int) -> dict[str, list[Report]]:
+        content = origin_round in self.index.evaluator_rounds and self._rows.get_row(f"evaluator-scores/{origin_round}")
+        return msgspec.msgpack.decode(content, type=dict[str, list[Report]]) if content else {}
 
     def _get_site_index(self, key: Key) -> int:
         return self.index.site_indices.setdefault(key, len(self.index.site_indices))

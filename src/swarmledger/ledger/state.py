@@ -28,11 +28,14 @@ from swarmledger.ledger.entry import (
     UpdateHeader,
     find_masked_list,
 )
+from swarmledger.ledger.evaluators import Admission, apply_evaluator_changes, list_admissions
 from swarmledger.ledger.formats import format_3_proposals
 from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import (
+    Change,
     Configuration,
+    EvaluatorChange,
     JoinChange,
     Proposal,
     apply_proposal,
@@ -83,6 +86,7 @@ class Checkpoint(Record, frozen=True):
     command_state: CommandState = CommandState()
     masking_keys: MaskingKeys = ()
     statistics_round_count: int = 0
+    evaluators: tuple[Member, ...] = ()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -150,6 +154,16 @@ class StudyState:
         return self.configuration.members
 
     @functools.cached_property
+    def evaluators(self) -> dict[Key, Member]:
+        return self.configuration.evaluators_by_key
+
+    @functools.cached_property
+    def former_evaluators(self) -> dict[Key, Admission]:
+        """The last admission of each key that is neither an evaluator nor a member now."""
+        admissions = list_admissions(self.command_state.evaluator_changes)
+        return {item.evaluator.key: item for item in admissions if not self.configuration.find_name(item.evaluator.key)}
+
+    @functools.cached_property
     def settings(self) -> StudySettings:
         return self.configuration.settings
 
@@ -183,6 +197,10 @@ class StudyState:
     @functools.cached_property
     def is_training(self) -> bool:
         return not (self.is_finished or self.configuration.is_paused)
+
+    def can_apply(self, change: Change) -> bool:
+        """Return whether a later record can apply `change`. After the finish, only the evaluators can change."""
+        return not self.is_finished or isinstance(change, EvaluatorChange)
 
     def find_outliers(self, updates: Collection[UpdateHeader]) -> set[Key]:
         """Return the sites that the open round excludes, given all of its announced `updates`."""
@@ -274,12 +292,13 @@ def apply_decision(state: StudyState, decision: Decision) -> StudyState:
         raise LedgerError(f"the decision at position {decision.position} does not follow position {state.position}")
     if decision.masked_list and state.masked_list:
         raise LedgerError(f"round {decision.round} has already decided its list of masked updates")
-    configuration = apply_changes(state.configuration, (), decision.incarnation_claims)
+    configuration, command_state = apply_evaluator_changes(
+        apply_changes(state.configuration, (), decision.incarnation_claims),
+        apply_commands(state, decision.commands),
+        decision.position,
+    )
     return dataclasses.replace(
-        state,
-        configuration=configuration,
-        decisions=(*state.decisions, decision),
-        command_state=apply_commands(state, decision.commands),
+        state, configuration=configuration, decisions=(*state.decisions, decision), command_state=command_state
     )
 
 
@@ -325,7 +344,8 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
     command_state = (
         end_round(next_state, admitted_keys, entry.proposals) if entry.rules.has_commands else CommandState()
     )
-    return dataclasses.replace(next_state, command_state=command_state)
+    configuration, command_state = apply_evaluator_changes(next_state.configuration, command_state, entry.position)
+    return dataclasses.replace(next_state, configuration=configuration, command_state=command_state)
 
 
 def _is_statistics_round(entry: Entry) -> bool:

@@ -25,6 +25,7 @@ from swarmledger.ledger.entry import (
 )
 from swarmledger.ledger.formats import format_2
 from swarmledger.ledger.governance import (
+    EvaluatorChange,
     Revert,
     compute_proposal_id,
     count_required_approvals,
@@ -207,6 +208,8 @@ def _check_approvals(state: StudyState, entry: Entry) -> None:
         approvers.setdefault(compute_proposal_id(state.study_id, item.proposal), set()).update(item.approvers)
     for proposal in entry.proposals:
         proposal_id = compute_proposal_id(state.study_id, proposal)
+        if isinstance(proposal.change, EvaluatorChange):
+            raise LedgerError(f"entry {entry.round} lists a change of the evaluators, which only commands apply")
         if not is_approved(proposal.change, approvers.get(proposal_id, set()), state.members):
             is_unanimous = count_required_approvals(proposal.change, state.members) > state.members.majority
             approvers_name = "every member" if is_unanimous else "a majority"

@@ -11,9 +11,11 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import CommittedEntry, Decision, UpdateHeader, find_masked_list
 from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import (
+    AddEvaluator,
     AddMember,
     Change,
     JoinChange,
+    RemoveEvaluator,
     RemoveMember,
     ReplaceMember,
     Revert,
@@ -98,7 +100,7 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
                 "proposal_id": compute_proposal_id(history.state.study_id, proposal).hex(),
                 **describe_change(proposal.change),
             }
-            for proposal in entry.proposals
+            for proposal in (*history.list_evaluator_proposals(entry.round), *entry.proposals)
         ],
         "new_incarnations": [
             *(name for decision in decisions for name in decision["new_incarnations"]),
@@ -129,6 +131,10 @@ def describe_change(change: Change) -> dict[str, Any]:
         case ReplaceMember(name, _, member):
             fingerprint = format_fingerprint(member.key)
             return {"type": "replace", "member": name, "replacement": member.name, "fingerprint": fingerprint, **site}
+        case AddEvaluator(member):
+            return describe_change(AddMember(member)) | {"role": "evaluator"}
+        case RemoveEvaluator(name, key):
+            return describe_change(RemoveMember(name, key)) | {"role": "evaluator"}
         case SetSettings(values):
             return {"type": "set", "settings": values}
         case Revert(round_number, model_hash):
@@ -147,6 +153,18 @@ def describe_evaluations(history: History, scoreboard: Scoreboard, round_number:
         if (name := history.find_name(key)) is not None
     ]
     return sorted(descriptions, key=lambda description: str(description["member"]))
+
+
+def describe_evaluator_scores(scoreboard: Scoreboard, round_number: int) -> list[dict[str, Any]]:
+    """The same for the evaluators. No mean includes these scores."""
+    items = sorted(scoreboard.get_evaluator_scores(round_number).items())
+    return [describe_site_scores(name, scores) for name, scores in items]
+
+
+def create_evaluator_field(scoreboard: Scoreboard, round_number: int) -> dict[str, Any]:
+    """Return the field `evaluator_scores` of a document about a round's model. An empty one is omitted."""
+    descriptions = describe_evaluator_scores(scoreboard, round_number)
+    return {"evaluator_scores": descriptions} if descriptions else {}
 
 
 def describe_site_scores(name: str, scores: SiteScores) -> dict[str, Any]:
@@ -191,6 +209,7 @@ def describe_best_round(
         "model_hash": history.model_hashes[best_round].hex(),
         "best_retained_round": retained_round,
         "better_pruned_round": overall_round if is_pruned else None,
+        **create_evaluator_field(scoreboard, best_round),
     }
 
 

@@ -81,7 +81,7 @@ def needs_proposal(peer: Peer, proposal_id: bytes, proposal: Proposal) -> bool:
         raise RequestError("invalid_proposal", str(error)) from error
     if is_redundant:
         other_id = _find_contradiction(peer, change, pending.approved)
-        if state.is_finished or not (other_id or proposal_id in pending.proposals):
+        if not state.can_apply(change) or not (other_id or proposal_id in pending.proposals):
             return False
         if other_id and isinstance(change, MembershipChange):
             raise RequestError(
@@ -96,7 +96,7 @@ def needs_proposal(peer: Peer, proposal_id: bytes, proposal: Proposal) -> bool:
 def check_proposal(peer: Peer, proposal: Proposal) -> None:
     state, change = peer.history.state, proposal.change
     check_target(peer, change)
-    check_unfinished(peer)
+    check_unfinished(peer, change)
     try:
         if isinstance(change, Revert) and change.model_hash == state.model_hash:
             raise LedgerError(f"the study already has the model of round {change.round}")
@@ -156,15 +156,15 @@ def check_target(peer: Peer, change: Change) -> None:
         raise RequestError("invalid_proposal", describe_pruned_target(change.round))
 
 
-def check_unfinished(peer: Peer) -> None:
-    if (state := peer.history.state).is_finished:
+def check_unfinished(peer: Peer, change: Change) -> None:
+    if not (state := peer.history.state).can_apply(change):
         message = f"the study finished with round {state.round}; see `swarmledger genesis --continue-from`"
         raise RequestError("invalid_proposal", message)
 
 
 def has_ended(peer: Peer, proposal: Proposal) -> bool:
-    state = peer.history.state
-    return state.is_finished or proposal.generation < state.configuration.get_generation(proposal.change)
+    state, change = peer.history.state, proposal.change
+    return not state.can_apply(change) or proposal.generation < state.configuration.get_generation(change)
 
 
 def _find_contradiction(peer: Peer, change: Change, proposals: dict[bytes, Proposal]) -> bytes | None:

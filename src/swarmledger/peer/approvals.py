@@ -14,9 +14,12 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.approvals import ApprovalTable
 from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.encoding import LedgerError, encode_value
+from swarmledger.ledger.evaluators import list_admissions
 from swarmledger.ledger.governance import (
     Change,
     Proposal,
+    RemoveEvaluator,
+    RemoveMember,
     Revert,
     SetSettings,
     compute_proposal_id,
@@ -45,6 +48,7 @@ from swarmledger.peer.approval_checks import (
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import (
     read_entry,
+    refuse_evaluator,
     require_history,
     require_membership,
     require_quorum,
@@ -65,9 +69,22 @@ def find_member(peer: Peer, name: str, replacement_key: Key | None = None) -> tu
     if member is not None and member.key != replacement_key:
         return name, member.key
     former_keys = [key for key, departure in history.departures.items() if departure.name == name]
+    if any(evaluator.name == name for evaluator in history.state.evaluators.values()):
+        raise RequestError("invalid_proposal", f"{name!r} is an evaluator; remove it, and then add the new key")
     if not former_keys and member is None:
         raise RequestError("invalid_proposal", f"{name!r} is not a member")
     return name, former_keys[-1] if former_keys else replacement_key or b""
+
+
+def create_removal(peer: Peer, name: str) -> RemoveMember | RemoveEvaluator:
+    """Return the removal of the member or evaluator `name`, or else of the former one that last had that name."""
+    name, history = normalize_name(name), peer.history
+    admissions = list_admissions(history.state.command_state.evaluator_changes)
+    admission = next((item for item in reversed(admissions) if item.evaluator.name == name), None)
+    if admission is not None and history.state.members.find_by_name(name) is None:
+        if not any(item.name == name and item.round > admission.round for item in history.departures.values()):
+            return RemoveEvaluator(name, admission.evaluator.key)
+    return RemoveMember(*find_member(peer, name))
 
 
 def create_settings_change(peer: Peer, values: dict[str, Any]) -> SetSettings:
@@ -125,7 +142,7 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
                 check_target(peer, change)
                 return _describe_state(peer, proposal_id, replaced)
             continue
-        if not history.state.is_finished:
+        if history.state.can_apply(change):
             replaced |= await _confirm_change(peer, change)
         if pending.select_proposal(change) == proposal and not needs_proposal(peer, proposal_id, proposal):
             applied_id = _find_applied_id(peer, change)
@@ -136,6 +153,7 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
 
 
 async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
+    refuse_evaluator(peer)
     proposal_id, replaced = await _find_proposal_id(peer, id_prefix), dict[bytes, Proposal]()
     if proposal_id in peer.history.applied_proposal_rounds:
         return _describe_state(peer, proposal_id, await _confirm_applied_proposal(peer, proposal_id))
@@ -150,7 +168,7 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
             proposal_id = compute_proposal_id(peer.history.state.study_id, proposal)
         replaced = await _approve_if_compatible(peer, proposal)
     if not _is_applied(peer, proposal_id):
-        check_unfinished(peer)
+        check_unfinished(peer, proposal.change)
         if has_ended(peer, proposal):
             raise RequestError(
                 "invalid_proposal",
@@ -166,7 +184,7 @@ async def approve_all_proposals(peer: Peer) -> dict[str, list[str]]:
     _check_may_approve(peer)
     await wait_for_leader_log(peer)
     history, pending = peer.history, peer.pending
-    proposals = {} if history.state.is_finished else dict(pending.proposals)
+    proposals = {key: item for key, item in pending.proposals.items() if history.state.can_apply(item.change)}
     if select_compatible_numbers(peer, pending, proposals):
         await _change_approvals(
             peer,
@@ -193,6 +211,7 @@ async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, Any]:
     try:
         proposal_id = await _find_proposal_id(peer, id_prefix)
     except RequestError:
+        refuse_evaluator(peer)
         if peer.key not in history.state.members or history.state.is_finished:
             raise
         # The approval of a failed request may be in flight. An empty command follows it, or makes it invalid.
@@ -253,17 +272,21 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
     if view.state.is_finished:
         # They stay listed, because an approved joiner may read the ledger until an approval is withdrawn.
         reason = f"the study finished with round {view.state.round}, so no change is applied"
-        for description in descriptions:
-            description.update(missing_approvers=[], approvals_needed=0, deferral_reason=reason)
+        for description, proposal in zip(descriptions, pending.proposals.values(), strict=True):
+            if not view.state.can_apply(proposal.change):
+                description.update(missing_approvers=[], approvals_needed=0, deferral_reason=reason)
     return descriptions
 
 
 async def _confirm_applied_proposal(peer: Peer, proposal_id: bytes) -> dict[bytes, Proposal]:
     """Withdraw this site's approvals that would undo the proposal, as a repetition of its command does."""
-    entry = (await read_entry(peer, peer.history.applied_proposal_rounds[proposal_id])).entry
+    round_number = peer.history.applied_proposal_rounds[proposal_id]
+    proposals = peer.history.list_evaluator_proposals(round_number)
+    if round_number <= peer.history.state.round:
+        proposals += (await read_entry(peer, round_number)).entry.proposals
     state = peer.history.state
-    change = next(item.change for item in entry.proposals if compute_proposal_id(state.study_id, item) == proposal_id)
-    if state.is_finished or peer.key not in state.members:
+    change = next(item.change for item in proposals if compute_proposal_id(state.study_id, item) == proposal_id)
+    if not state.can_apply(change) or peer.key not in state.members:
         return {}
     with contextlib.suppress(LedgerError):
         if isinstance(change, Revert) or is_in_effect(state.configuration, state.model_hash, change):

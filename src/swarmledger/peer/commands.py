@@ -111,7 +111,7 @@ class CommandSubmitter:
         if request.handover is None:
             return request.is_committed
         replica, state, (position, committed_at) = self._replica, self._replica.history.state, request.handover
-        if replica.key not in state.members:
+        if replica.key not in state.members and replica.key not in state.evaluators:
             return replica.removal_confirmed_at is not None and replica.removal_confirmed_at >= committed_at
         directive = replica.election.directive
         is_prepared = directive is not None and directive.prepare.position == position and directive.is_unconstrained
@@ -159,8 +159,9 @@ class CommandSubmitter:
 
     def _create_command(self, state: StudyState, request: _Request) -> Command:
         key = self._signer.key
-        if key not in state.members:
-            name = self._replica.history.find_name(key)
+        if state.configuration.find_name(key) is None:
+            former = state.former_evaluators.get(key)
+            name = self._replica.history.find_name(key) or (former and former.evaluator.name)
             raise RequestError("not_member", f"{name!r} is not a member of round {state.round + 1}")
         # No entry ends the decisions of a finished study, so one site must not use up their limit.
         own_count = sum(command.signer == key for command in state.list_commands()) if state.is_finished else 0

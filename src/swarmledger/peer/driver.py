@@ -138,15 +138,17 @@ class Driver:
         )
 
     async def _serve_entries(self, source: Key, request: EntriesRequest) -> EntriesReply:
-        """A former member gets nothing after its last round."""
+        """A former member or evaluator gets nothing after the round of its removal."""
         first_round, max_bytes = request.first_round, request.max_bytes
         history, replication = self._replica.history, self._replica.replication
         last_round, decisions, fork = history.state.round, replication.decisions, replication.fork
+        if not self._replica.is_participant(source):
+            removal_round, decision_count = history.get_removal_end(source)
+            decisions = decisions[:decision_count] if removal_round > last_round else ()
+            last_round, fork = min(last_round, removal_round), None
         if request.decision_count is not None:
             known_count = request.decision_count if first_round == last_round + 1 else 0
             decisions = _limit_decisions(decisions[known_count:], max_bytes or tuning.MAX_ENTRY_REPLY_BYTES)
-        if not self._replica.is_participant(source):
-            last_round, decisions, fork = history.departures[source].round, (), None
         if not history.is_complete and first_round < (gap_end := history.first_round):
             stored_round = await self._context.runtime.run_blocking(lambda: self._database.find_previous_round(gap_end))
             if first_round > stored_round:

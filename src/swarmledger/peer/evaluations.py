@@ -14,8 +14,9 @@ from swarmledger.ledger.views import describe_site_scores
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import (
     get_round,
+    is_log_confirmed,
+    require_admission,
     require_history,
-    require_membership,
     require_own_records,
     require_recovery,
 )
@@ -40,7 +41,7 @@ async def submit_evaluation(
         raise RequestError("invalid_evaluation", str(error)) from error
     if not metrics:
         raise RequestError("invalid_evaluation", "metrics must have at least one value")
-    require_membership(peer)
+    require_admission(peer)
     require_recovery(peer)
     await require_scores(peer, round_number)
     await peer.commands.submit_command(functools.partial(_create_operation, peer, round_number, sample_count, metrics))
@@ -60,6 +61,11 @@ async def require_own_evaluations(peer: Peer) -> None:
     """A reboot alone refuses no read, because the other members of a finished study are usually stopped."""
     voter, state = peer.replica.voter.state, peer.history.state
     is_replaced = is_known_lost(voter, state, peer.key) or is_unrecorded_copy(voter, state, peer.key)
+    if is_replaced and peer.key not in state.members and not peer.history.has_left(peer.key):
+        # No decision records an evaluator's disk.
+        if not await peer.stepper.wait_until(lambda: is_log_confirmed(peer), peer.replica.detector.timeout_seconds):
+            message = "this data directory may have lost scores, and has not read them from a majority of the members"
+            raise RequestError("recovering", message)
     # Before format 5, a finished study recorded no new disk.
     if is_replaced and not (state.is_finished and state.needs_import and peer.record_import.has_read_records):
         await require_own_records(peer)
@@ -78,6 +84,8 @@ def _get_own_scores(peer: Peer, state: StudyState, round_number: int) -> SiteSco
     scoreboard = peer.history.scoreboard
     site_key = scoreboard.get_site_key(peer.key)
     evaluations = list_evaluations(state.list_commands())
+    if (evaluator := state.evaluators.get(peer.key)) is not None:
+        return scoreboard.copy_with_evaluations(evaluations).get_evaluator_scores(round_number).get(evaluator.name, {})
     own_evaluations = (item for item in evaluations if scoreboard.get_site_key(item.signer) == site_key)
     return scoreboard.copy_with_evaluations(own_evaluations).get_site_scores(round_number).get(site_key, {})
 
@@ -87,7 +95,9 @@ def _create_operation(
 ) -> Evaluate:
     _check_limits(peer, state, round_number, metrics)
     weight = sample_count or peer.history.sample_counts.get(peer.key, 1)
-    return Evaluate(round_number, peer.history.model_hashes[round_number], weight, metrics, sample_count is not None)
+    model_hash, evaluator = peer.history.model_hashes[round_number], state.evaluators.get(peer.key)
+    name = "" if evaluator is None else evaluator.name
+    return Evaluate(round_number, model_hash, weight, metrics, sample_count is not None, name)
 
 
 def _check_limits(peer: Peer, state: StudyState, round_number: int, metrics: dict[str, float]) -> None:

@@ -4,10 +4,12 @@
 |---|---|---|---|
 | Member | all | all | all |
 | Learner (an approved joiner) | all | all | reads proposals |
+| Evaluator | all | all | reads proposals |
+| Former evaluator | up to its removal | none | none |
 | Former member | up to its last round | the model of its last round | none |
 | Any other | none | none | none |
 
-Only members and learners may use relays and send large frames.
+Only members, learners and evaluators may use relays and send large frames.
 """
 
 import functools
@@ -103,7 +105,7 @@ class Gateway:
         return reply
 
     def _may_read_all(self, key: Key) -> bool:
-        """The members may have withdrawn a learner's approval while this peer had no quorum."""
+        """The members may have ended a learner's or an evaluator's access while this peer had no quorum."""
         replica, state = self._replica, self._history.state
         is_current = replica.quorum.has_quorum and replica.log_confirmed_at >= replica.quorum.gained_at
         return key in state.members or (replica.is_participant(key) and is_current and not state.needs_import)
@@ -119,7 +121,7 @@ class Gateway:
         if self._may_read_all(source):
             return isinstance(request, RoundRequest | ModelManifestRequest | ModelChunkRequest | FileRequest)
         if (departure := self._history.departures.get(source)) is None:
-            return False
+            return isinstance(request, EntriesRequest) and source in self._history.state.former_evaluators
         if isinstance(request, ModelManifestRequest | ModelChunkRequest):
             model_hash = departure.model_hash
             return request.model_hash == model_hash and self._replica.environment.has_model_file(model_hash)

@@ -208,6 +208,10 @@ class Peer:
     def now(self) -> float:
         return self.tasks.loop.time()
 
+    @property
+    def is_evaluator(self) -> bool:
+        return self.key in self.history.state.evaluators
+
     async def wait_for_failure(self) -> None:
         """Raise the error that stops the peer."""
         try:
@@ -321,7 +325,9 @@ class Peer:
         voted_hashes = directive.voted_model_hashes if (directive := replica.election.directive) else ()
         self.store.verify_current_models(replica.voter.current.accepted_entry, voted_hashes)
         has_quorum = quorum.is_recovered and quorum.has_quorum
-        self.data.advance(replica.election.directive, is_far_behind=replica.is_far_behind, has_quorum=has_quorum)
+        # An evaluator downloads only committed models, so it takes no bandwidth from a merge.
+        data_directive = None if self.is_evaluator else directive
+        self.data.advance(data_directive, is_far_behind=replica.is_far_behind, has_quorum=has_quorum)
         if lag_seconds is not None:
             self.model_replicas.update_count(replica.detector.report_version)
         self.data.masking_keys.advance_rotation(is_needed=self._needs_masking_key())
@@ -347,9 +353,8 @@ class Peer:
         """The entry that turns secure aggregation on, or admits this site, already records its first key."""
         changes = (proposal.change for proposal in self.pending.proposals.values())
         is_secure = self.history.state.settings.secure_aggregation
-        return (is_secure or any(is_secure_after(item, False) for item in changes)) and self.replica.is_participant(
-            self.key
-        )
+        may_train = self.replica.is_participant(self.key) and not self.is_evaluator
+        return may_train and (is_secure or any(is_secure_after(item, False) for item in changes))
 
     def _discard_links_after_pause(self) -> None:
         """The heartbeats that the sockets buffered during a long pause do not show who is reachable now.
@@ -553,10 +558,10 @@ class Peer:
         self.links.refresh_authorization()
 
     def _handle_commands(self, value: Entry | Decision) -> None:
-        learners = self.pending.learners
+        non_member_keys = self.pending.non_member_keys
         self._index_commands()
         self.commands.handle_commit(value)
-        if self.pending.learners != learners:
+        if self.pending.non_member_keys != non_member_keys:
             self.links.refresh_authorization()
 
     def _index_commands(self) -> None:

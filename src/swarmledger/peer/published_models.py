@@ -3,13 +3,14 @@
 from collections.abc import AsyncIterator
 
 from swarmledger.errors import RequestError
-from swarmledger.ledger.commands.model_records import ModelOperation, PublishedModel, PublishModel
+from swarmledger.ledger.commands.model_records import ModelOperation, PublishedModel, PublishModel, ScoreModel
 from swarmledger.ledger.commands.published_models import change_models, check_model_operation, find_published_model
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import (
     refuse_if_forked,
+    require_admission,
     require_known_end,
     require_membership,
     require_recovery,
@@ -59,7 +60,7 @@ async def _check_request(peer: Peer, operation: ModelOperation) -> None:
 
 
 def _check_operation(peer: Peer, operation: ModelOperation) -> None:
-    require_membership(peer)
+    (require_admission if isinstance(operation, ScoreModel) else require_membership)(peer)
     try:
         check_model_operation(operation)
         change_models(peer.history.state, peer.history.state.command_state.published_models, peer.key, operation)

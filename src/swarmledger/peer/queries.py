@@ -15,6 +15,7 @@ from swarmledger.peer.view import get_peer_state, is_removal_unconfirmed
 from swarmledger.protocol.requests import RoundReportRequest
 from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.storage.models import CorruptModelError, StoredModel
+from swarmledger.text import format_evaluator_refusal
 from swarmledger.transport.rpc import RpcError
 
 _STREAM_BLOCK_BYTES = 2 * 1024 * 1024
@@ -46,7 +47,7 @@ def require_known_end(peer: Peer) -> None:
 
     The members send a former member nothing after its last round, so it never catches up with them.
     """
-    has_left = peer.key in peer.history.departures and peer.key not in peer.history.state.members
+    has_left = peer.history.has_left(peer.key)
     if not has_left or is_removal_unconfirmed(peer):
         require_recovery(peer)
 
@@ -119,10 +120,27 @@ def has_left_study(peer: Peer) -> bool:
     return get_peer_state(peer) == "removed"
 
 
+def refuse_evaluator(peer: Peer) -> None:
+    if peer.is_evaluator:
+        raise RequestError("not_member", format_evaluator_refusal(peer.config.name))
+
+
+def require_admission(peer: Peer) -> None:
+    """Require a member or an evaluator. A finished study's entries may lack the decision that admitted this site."""
+    if not peer.is_evaluator:
+        is_unknown = peer.key not in peer.history.state.members and not peer.history.has_left(peer.key)
+        if is_unknown and peer.history.state.is_finished and not peer.replica.quorum.has_caught_up:
+            raise RequestError("recovering", "this peer has not caught up with a majority of the members")
+        require_membership(peer)
+
+
 def require_membership(peer: Peer) -> None:
     """A new or restored disk may lack the entry that admitted this site."""
+    refuse_evaluator(peer)
     if peer.key not in peer.history.state.members:
         require_known_end(peer)
+        if peer.key in peer.history.state.former_evaluators:
+            raise RequestError("not_member", f"the members have removed the evaluator {peer.config.name!r}")
         message = f"{peer.config.name!r} is not a member of round {peer.history.state.round + 1}"
         raise RequestError("not_member", message)
 

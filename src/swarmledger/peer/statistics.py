@@ -31,6 +31,7 @@ from swarmledger.masking.statistics import compute_digest, mask_payload
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import (
     refuse_if_forked,
+    require_admission,
     require_history,
     require_known_end,
     require_membership,
@@ -72,7 +73,7 @@ async def wait_for_total(peer: Peer, name: str, wait_seconds: float) -> dict[str
     if statistic is not None and statistic.failure is not None:
         raise RequestError("abandoned", describe_missing_total(statistic, name))
     require_known_end(peer)
-    require_membership(peer)
+    require_admission(peer)
     raise RequestError("not_released", describe_missing_total(statistic, name))
 
 

@@ -102,6 +102,12 @@ class PeerView:
         return self.history.state
 
     @property
+    def role(self) -> str | None:
+        return (
+            "member" if self.key in self.state.members else "evaluator" if self.key in self.state.evaluators else None
+        )
+
+    @property
     def reboot_quorum_size(self) -> int:
         return count_reboot_quorum(self.state)
 
@@ -207,8 +213,8 @@ def get_peer_state(peer: Peer) -> str:
     has_model = peer.store.get_model(state.model_hash) is not None
     if peer.replica.replication.fork is not None:
         return "forked"
-    if peer.key not in state.members:
-        if peer.key not in peer.history.departures or peer.key in peer.pending.learners:
+    if peer.key not in state.members and not peer.is_evaluator:
+        if not peer.history.has_left(peer.key) or peer.key in peer.pending.learners:
             return "finished" if state.is_finished and has_model else "learner"
         if is_removal_unconfirmed(peer):
             return "recovering" if _is_starting(peer) or quorum.is_behind else "no_quorum"
@@ -221,7 +227,7 @@ def get_peer_state(peer: Peer) -> str:
         return "no_quorum"
     if not has_model or peer.replica.is_far_behind:
         return "catching_up"
-    if peer.data.probe.is_pending:
+    if peer.data.probe.is_pending and not peer.is_evaluator:
         return "recovering"
     return "paused" if state.configuration.is_paused else "ready"
 

@@ -3,7 +3,7 @@
 import msgspec
 
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.governance import JoinChange
+from swarmledger.ledger.governance import AddEvaluator, JoinChange
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import format_fingerprint
@@ -34,6 +34,15 @@ def assign_site(history: History, change: JoinChange, requested_id: str | None) 
     if key in known_keys and site_id != default_id:
         raise LedgerError(f"the key of {name!r} belongs permanently to the site {format_fingerprint(default_id)}")
     return change if site_id == default_id else msgspec.structs.replace(change, site_id=site_id)
+
+
+def check_evaluator_key(history: History, change: AddEvaluator) -> None:
+    """The members serve a former member by other rules, and its scores count in the means of earlier rounds."""
+    if (departure := history.departures.get(change.member.key)) is not None:
+        raise LedgerError(
+            f"the key of {change.member.name!r} belongs to the former member {departure.name!r}; an evaluator needs a "
+            "new key from `swarmledger init`"
+        )
 
 
 def check_single_key(history: History, change: JoinChange, members: MemberSet, earlier: list[JoinChange]) -> None:

@@ -120,11 +120,12 @@ class Commit(Record, frozen=True, tag=2):
 
 
 class LeaverNotice(Record, frozen=True, tag=3):
-    """What a former member gets instead of heartbeats."""
+    """What a former member or evaluator gets instead of heartbeats."""
 
     committed_round: int
     is_confirmed: bool
     """Whether the sender is a member that has caught up with a majority, and would know of a readmission."""
+    decision_count: int = 0
 
 
 class ForkNotice(Record, frozen=True, tag=5):

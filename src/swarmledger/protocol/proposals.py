@@ -52,6 +52,8 @@ class PendingProposals:
         self.learners: dict[Key, Member] = {
             change.member.key: change.member for change in changes if isinstance(change, JoinChange)
         }
+        self.non_member_keys = self.learners.keys() | state.evaluators.keys()
+        """The keys outside the member set that may read the ledger and the models."""
         self.lapsed_ids &= self.proposals.keys() - self.approved.keys()
         self.ended |= {key: proposal for key, proposal in previous.items() if key not in self.proposals}
         while len(self.ended) > _MAX_ENDED_PROPOSAL_COUNT:

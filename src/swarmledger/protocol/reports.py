@@ -2,6 +2,8 @@
 
 import enum
 
+from msgspec.structs import replace
+
 from swarmledger.consensus.proposer import VoterReport
 from swarmledger.ledger.encoding import BASE_FORMAT_VERSION, Record, hash_value
 from swarmledger.ledger.entry import (
@@ -267,3 +269,20 @@ class Progress(DataProgress, frozen=True, kw_only=True):
     quorum_margin: int
     heard_columns: bytes = b""
     """One byte for each member of the sender's group: 1 if the sender hears it."""
+
+
+def omit_round_reports(status: Status, progress: Progress) -> tuple[Status, Progress]:
+    """Return an evaluator's report without the fields that could delay a round or make a member suspected."""
+    status = replace(
+        status,
+        merge_result=None,
+        is_catching_up=False,
+        is_disk_stalled=False,
+        lost_update_ids=(),
+        silent_members=(),
+        disconnected_members=(),
+        leader_failure=None,
+        degraded_links=(),
+        attestation=None,
+    )
+    return status, replace(progress, processed_chunk_count=0, link_bytes_per_second=None, disk_delay_seconds=0.0)

@@ -93,7 +93,7 @@ class Heartbeats:
         keys = dict.fromkeys(destinations)
         unauthorized_keys = {key for key in keys if key not in members.indices and not self._is_participant(key)}
         participants = [key for key in keys if key not in unauthorized_keys]
-        if detector.key in self._history.departures and not self._is_participant(detector.key):
+        if self._history.has_left(detector.key) and not self._is_participant(detector.key):
             # A former member serves no entry to a learner, which would count it as a usable relay for its heartbeats.
             participants = [key for key in participants if key in members.indices or key in coordinators]
         if readers := [key for key in participants if key in coordinators]:
@@ -101,9 +101,11 @@ class Heartbeats:
         if others := [key for key in participants if key not in coordinators]:
             report = self._update_report(status, _remove_transfer_progress(progress), is_for_coordinators=False)
             self._send_report(others, heartbeat, report)
-        if leavers := sorted(unauthorized_keys & self._history.departures.keys()):
+        if leavers := sorted(filter(self._history.has_left, unauthorized_keys)):
             is_current = self._history.state.is_finished or (status.is_recovered and status.has_quorum)
-            notice = LeaverNotice(status.committed_round, is_confirmed=is_current and detector.key in members)
+            notice = LeaverNotice(
+                status.committed_round, is_current and detector.key in members, status.voter.position[1]
+            )
             self._actions.append(Send(leavers, notice))
 
     def _list_affected_members(self, status: Status, previous: Status, owner_weights: bytes) -> Sequence[Key]:

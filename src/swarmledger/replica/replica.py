@@ -53,7 +53,15 @@ from swarmledger.protocol.messages import (
 )
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.pings import LinkActivity
-from swarmledger.protocol.reports import DataProgress, DataStatus, Progress, Status, TrainerState, get_head_prefix
+from swarmledger.protocol.reports import (
+    DataProgress,
+    DataStatus,
+    Progress,
+    Status,
+    TrainerState,
+    get_head_prefix,
+    omit_round_reports,
+)
 from swarmledger.protocol.requests import AcceptedValueRequest, EntriesRequest, RoundReportRequest
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import (
@@ -130,8 +138,8 @@ class Replica:
         return self.replication.highest_known_round > self.history.state.round + 1
 
     def is_participant(self, key: Key) -> bool:
-        """Return whether `key` is a member, or a learner: a site whose admission is approved."""
-        return key in self.history.state.members or key in self.environment.get_pending().learners
+        """Return whether `key` is a member, an evaluator, or a learner: a site whose admission is approved."""
+        return key in self.history.state.members or key in self.environment.get_pending().non_member_keys
 
     def handle_message(self, source: Key, message: Message, now: float) -> bool:
         """Return whether `advance` is due before the next tick."""
@@ -145,8 +153,9 @@ class Replica:
             case ReportRequest() if self.is_participant(source):
                 self._heartbeats.request_report(source)
                 return True
-            case LeaverNotice() if self.key not in self.history.departures or self.is_participant(self.key):
-                return self.replication.record_source(source, LedgerHead((message.committed_round + 1, 0)), now)
+            case LeaverNotice() if not self.history.has_left(self.key) or self.is_participant(self.key):
+                head = LedgerHead((message.committed_round + 1, message.decision_count))
+                return self.replication.record_source(source, head, now)
             case LeaverNotice(is_confirmed=True) if message.committed_round >= self.history.state.round:
                 is_first, self.removal_confirmed_at = self.removal_confirmed_at is None, now
                 return is_first
@@ -369,7 +378,7 @@ class Replica:
         if (report := self.detector.find_report(source, heartbeat)) is None:
             self._actions.append(Send([source], ReportRequest()))
             return True
-        status, progress = report
+        status, progress = omit_round_reports(*report) if source in self.history.state.evaluators else report
         if self._examined_statuses.get(source) is status:
             return self.detector.record_heartbeat(source, heartbeat, status, progress, now)
         head = LedgerHead(status.voter.position, status.head_prefix, status.is_forked)

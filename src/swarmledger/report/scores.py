@@ -7,6 +7,7 @@ from swarmledger.ledger.commands.published_models import describe_published_mode
 from swarmledger.ledger.ranking import compute_mean
 from swarmledger.ledger.scores import Scoreboard, fill_weights
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.views import describe_evaluator_scores
 from swarmledger.report.records import SWARM_MODEL_NAME, ScoreCell
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.site_names import SiteNames
@@ -18,6 +19,7 @@ _SiteScore = tuple[float, int | None, int]
 def collect_score_cells(reader: SiteReader, round_number: int) -> list[ScoreCell]:
     scoreboard, names = reader.create_scoreboard(), SiteNames(reader.history)
     cells = list(_iterate_cells(SWARM_MODEL_NAME, "round", _collect_round_scores(scoreboard, names, round_number)))
+    cells += _iterate_evaluator_cells(SWARM_MODEL_NAME, "round", describe_evaluator_scores(scoreboard, round_number))
     for model in reader.command_state.published_models:
         description = describe_published_model(model)
         scores: dict[str, dict[str, _SiteScore]] = {}
@@ -28,6 +30,7 @@ def collect_score_cells(reader: SiteReader, round_number: int) -> list[ScoreCell
                 weight = count or scoreboard.index.data_sizes.get(key, 0)
                 scores.setdefault(metric, {})[names.get_label(key)] = value, count, weight
         cells += _iterate_cells(model.name, "published", scores)
+        cells += _iterate_evaluator_cells(model.name, "published", description.get("evaluator_scores", []))
     return cells
 
 
@@ -50,6 +53,14 @@ def _list_metrics(evaluation: Mapping[str, Any]) -> Sequence[tuple[str, float, i
     return [
         (name, value, counts.get(name, evaluation["sample_count"])) for name, value in evaluation["metrics"].items()
     ]
+
+
+def _iterate_evaluator_cells(
+    model: str, source: Literal["round", "published"], evaluations: Sequence[Mapping[str, Any]]
+) -> Iterator[ScoreCell]:
+    for item in evaluations:
+        for metric, value, count in _list_metrics(item):
+            yield ScoreCell(model, source, metric, "evaluator", item["member"], value=value, sample_count=count)
 
 
 def _iterate_cells(

@@ -3,7 +3,7 @@
 A bundle holds the genesis, the entries and certificates up to the model's round, the sites' signed scores of the
 model, and a readable summary. It has later entries only up to the admission of a site that scored the model, the last
 change of the links between such keys, the last revert that decides whether the study continued from the model, or the
-last change of a total or a published model, which may be in a decision after the last entry.
+last change of a total, a published model or the evaluators, which may be in a decision after the last entry.
 Verification recomputes the summary from the entries, so no part of a bundle can be edited unnoticed, except for
 `unknown_after_round`, which is the statement of the site that wrote it.
 """
@@ -32,6 +32,7 @@ from swarmledger.ledger.tensor_catalog import describe_frozen_tensors
 from swarmledger.ledger.views import describe_code, describe_entry, describe_genesis
 from swarmledger.site.audit_scores import (
     ModelScores,
+    collect_evaluators,
     collect_scores,
     find_last_admission,
     find_last_link_change,
@@ -64,6 +65,7 @@ class _AuditedModel(NamedTuple):
     """The state after the model's round."""
     names: dict[Key, str]
     """The members after the first round with that model, and after each later one of the bundle."""
+    evaluators: set[tuple[Key, str]]
     scoreboard: Scoreboard
     """It has no score, and links the keys as after the bundle's last round."""
 
@@ -97,7 +99,7 @@ def create_bundle(reader: SiteReader, model_round: int, on_progress: ProgressCal
     summary, model = _summarize_entries(
         reader.genesis, contents, decisions, outline, model_round, LEDGER_FORMAT_VERSION, on_progress
     )
-    summary["evaluations"] = summarize_scores(*model, scores, LEDGER_FORMAT_VERSION)
+    summary |= summarize_scores(*model, scores, LEDGER_FORMAT_VERSION)
     if reader.database_error is not None or reader.fork is not None:
         _mark_incomplete(summary, reader.committed_round)
     encoded_records = ([encode_value(record) for record in records] for records in (*scores, decisions))
@@ -130,7 +132,7 @@ def verify_bundle(
     summary, model = _summarize_entries(
         genesis, contents, decisions, outline, model_round, bundle.format_version, on_progress
     )
-    summary["evaluations"] = summarize_scores(*model, scores, bundle.format_version)
+    summary |= summarize_scores(*model, scores, bundle.format_version)
     if type(known_round := bundle.summary.get("unknown_after_round")) is int and rules.audits_incomplete_ledgers:
         _mark_incomplete(summary, max(known_round, outline.entry_count))
     if not rules.audits_any_round:
@@ -222,7 +224,7 @@ def _summarize_entries(
         on_progress(1)
     if (entry_count, reverts) != outline:
         raise SwarmLedgerError("the entries changed while they were read")
-    results = summarize_results(verify_decisions(apply_entry(state, entry) if entry else state, decisions))
+    last_state = verify_decisions(apply_entry(state, entry) if entry else state, decisions)
     names = {key: item.name for key, item in departures.items() if item.round > first_rounds[history.state.model_hash]}
     names |= later_names | {member.key: member.name for member in history.state.members}
     reverting_rounds = [rounds.stop for rounds in list_reverted_ranges(reverts) if model_round in rounds]
@@ -236,9 +238,9 @@ def _summarize_entries(
         **({"frozen_tensors": frozen_tensors} if frozen_tensors else {}),
         "contributors": sorted(contributors.values(), key=lambda item: (item["member"], item["first_round"])),
         **({"code_versions": code_versions} if any(item["code"] for item in code_versions) else {}),
-        **results,
+        **summarize_results(last_state),
         "last_round": entry_count,
         "reverted_by": next(iter(reverting_rounds), None),
         "entry": entry_view,
     }
-    return summary, _AuditedModel(history.state, names, scoreboard)
+    return summary, _AuditedModel(history.state, names, collect_evaluators(last_state.command_state), scoreboard)

@@ -1,17 +1,19 @@
 """The scores in an audit bundle: every signed record that scores its model."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.checkpoint import Departure, record_departures
+from swarmledger.ledger.commands.records import CommandState
 from swarmledger.ledger.entry import Evaluation, UpdateHeader
+from swarmledger.ledger.evaluators import list_admissions
 from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState
-from swarmledger.ledger.views import describe_site_scores
+from swarmledger.ledger.views import create_evaluator_field, describe_site_scores
 from swarmledger.site.reader import SiteReader
 
 
@@ -22,13 +24,29 @@ class ModelScores(NamedTuple):
     next_updates: Sequence[UpdateHeader] = ()
 
     def collect_signers(self) -> set[Key]:
-        return {item.signer for item in self.evaluations} | {item.signer for item in self.next_updates}
+        """Omits the evaluators."""
+        keys = {item.signer for item in self.evaluations if not item.is_evaluator}
+        return keys | {item.signer for item in self.next_updates}
+
+
+def collect_evaluators(state: CommandState) -> set[tuple[Key, str]]:
+    """Return the key and the name of every admission."""
+    return {(item.evaluator.key, item.evaluator.name) for item in list_admissions(state.evaluator_changes)}
 
 
 def collect_scores(reader: SiteReader, model_round: int) -> ModelScores:
     model_hash = reader.history.model_hashes[model_round]
     # The admission of a site may follow the damage or the fork at which the reader's entries end.
-    pending = (item for item in reader.pending_evaluations if reader.history.find_name(item.signer) is not None)
+    evaluators = collect_evaluators(reader.command_state)
+    pending = (
+        item
+        for item in reader.pending_evaluations
+        if (
+            (item.signer, item.evaluator_name) in evaluators
+            if item.is_evaluator
+            else reader.history.find_name(item.signer)
+        )
+    )
     evaluations = [item for item in pending if not reader.history.is_recorded(item)]
     updates: list[UpdateHeader] = []
     for committed in reader.iterate_entries(_find_first_round(reader.history, model_round) + 1):
@@ -67,19 +85,28 @@ def find_last_link_change(reader: SiteReader, scores: ModelScores) -> int:
 
 
 def summarize_scores(
-    state: StudyState, names: Mapping[Key, str], scoreboard: Scoreboard, scores: ModelScores, format_version: int
-) -> list[dict[str, Any]]:
-    """Verify the scores of the model of `state`.
+    state: StudyState,
+    names: Mapping[Key, str],
+    evaluators: Container[tuple[Key, str]],
+    scoreboard: Scoreboard,
+    scores: ModelScores,
+    format_version: int,
+) -> dict[str, Any]:
+    """Verify the scores of the model of `state`, and return the summary's fields about them.
 
-    `names` has the keys that may have scored it. `scoreboard` links each site's keys, and receives the scores.
+    `names` and `evaluators` have the keys that may have scored it. `scoreboard` links each site's keys, and receives
+    the scores.
     """
     records: list[tuple[Evaluation | UpdateHeader, bytes]] = [(item, item.model_hash) for item in scores.evaluations]
     records += ((item, item.base_model_hash) for item in scores.next_updates)
     for record, model_hash in records:
-        if model_hash != state.model_hash or record.signer not in names or record.round < 0:
+        name = names.get(record.signer)
+        if isinstance(record, Evaluation) and record.is_evaluator:
+            name = record.evaluator_name if (record.signer, record.evaluator_name) in evaluators else None
+        if model_hash != state.model_hash or name is None or record.round < 0:
             raise SwarmLedgerError(f"a score is not one of a member for the model of round {state.round}")
         if not verify_record(state.study_id, record):
-            raise SwarmLedgerError(f"the score of {names[record.signer]!r} has an invalid signature")
+            raise SwarmLedgerError(f"the score of {name!r} has an invalid signature")
     scoreboard.add_reports(0, [record for record, _ in records])
     descriptions = []
     for key, site_scores in scoreboard.get_site_scores(0, format_version).items():
@@ -88,7 +115,8 @@ def summarize_scores(
             # That format stated one count for all metrics: the newest evaluation's, or else the training set's.
             descriptions[-1].pop("sample_counts", None)
             descriptions[-1]["sample_count"] = scoreboard.list_site_reports(key, 0)[-1].signed_weight
-    return sorted(descriptions, key=lambda description: str(description["member"]))
+    descriptions.sort(key=lambda description: str(description["member"]))
+    return {"evaluations": descriptions, **create_evaluator_field(scoreboard, 0)}
 
 
 def _find_first_round(history: History, model_round: int) -> int:

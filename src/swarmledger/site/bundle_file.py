@@ -35,7 +35,7 @@ class Bundle(msgspec.Struct, forbid_unknown_fields=True):
     evaluations: list[bytes] = []
     next_updates: list[bytes] = []
     decisions: list[bytes] = []
-    """Those after the last entry, if they release a total or concern a published model."""
+    """Those after the last entry, if they release a total or concern a published model or an evaluator."""
 
 
 class _LimitedReader:

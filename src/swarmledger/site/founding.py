@@ -80,16 +80,21 @@ def join_study(
     model: ModelFile | None = None,
     seeds: Sequence[str] = (),
     on_progress: ProgressCallback = ignore_progress,
+    *,
+    is_evaluator: bool = False,
 ) -> None:
     """Install `genesis`. Repeating this for the same study adds the model or more seeds."""
     study_id = create_initial_state(genesis).study_id
     layout = create_layout(genesis)
     for seed in seeds:
         check_address(seed)
-    if genesis.origin is not None and not site.config.is_consortium_study:
+    if genesis.origin is not None and not (site.config.is_consortium_study or is_evaluator):
         raise SwarmLedgerError(
-            "this genesis is that of a consortium's study; join the consortium, and approve the study"
+            "this genesis is that of a consortium's study; join the consortium, and approve the study, or pass "
+            "--role evaluator"
         )
+    if genesis.is_consortium and is_evaluator:
+        raise SwarmLedgerError("an evaluator joins one study; pass a member's SITE_DIR/studies/NAME/genesis.json")
     if genesis.is_consortium and model is not None:
         raise SwarmLedgerError("a consortium has no model; omit --model")
     if seeds and site.config.is_consortium_study:

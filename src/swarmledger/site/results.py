@@ -1,4 +1,4 @@
-"""The evidence of statistics and published models: the entries up to their last change, and the later decisions."""
+"""The evidence of statistics, published models and evaluators: the entries and decisions up to their last change."""
 
 from collections.abc import Iterable
 from typing import Any
@@ -9,22 +9,30 @@ from swarmledger.ledger.commands.statistic_records import StatisticOperation
 from swarmledger.ledger.commands.statistics import describe_statistic
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.entry import CommittedDecision, check_certificate
+from swarmledger.ledger.evaluators import describe_admission, list_admissions
 from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.validation import validate_decision
 from swarmledger.site.reader import SiteReader
 
 
 def find_last_result(reader: SiteReader) -> int:
-    """Return the last round that released a total or changed a published model, or 0. It may be the open round."""
+    """Return the last round that released a total or changed a published model or the evaluators, or 0.
+
+    It may be the open round.
+    """
     state = reader.command_state
     rounds = [item.release_round or 0 for item in state.statistics]
+    rounds += (item.round for item in state.evaluator_changes)
     return max(rounds + [item.changed_round for item in state.published_models], default=0)
 
 
 def list_result_decisions(reader: SiteReader) -> list[CommittedDecision]:
-    """Return the open round's decisions, up to the last one about a statistic or a published model."""
+    """Return the open round's decisions, up to the last one about a statistic, a published model or an evaluator."""
     decisions, types = list(reader.decisions), StatisticOperation | ModelOperation
-    while decisions and not any(isinstance(item.operation, types) for item in decisions[-1].value.commands):
+    positions = {(item.round, item.index) for item in reader.command_state.evaluator_changes}
+    while decisions and decisions[-1].value.position not in positions:
+        if any(isinstance(item.operation, types) for item in decisions[-1].value.commands):
+            break
         decisions.pop()
     return decisions
 
@@ -46,5 +54,6 @@ def summarize_results(state: StudyState) -> dict[str, Any]:
     results = {
         "statistics": {item.name: describe_statistic(item) for item in state.command_state.statistics if item.total},
         "published_models": [describe_published_model(item) for item in state.command_state.published_models],
+        "evaluators": list(map(describe_admission, list_admissions(state.command_state.evaluator_changes))),
     }
     return {name: value for name, value in results.items() if value}

@@ -5,9 +5,10 @@ from typing import Any, NamedTuple
 
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
-from swarmledger.ledger.views import describe_evaluations
+from swarmledger.ledger.views import describe_evaluations, describe_evaluator_scores
 
-METRIC_GROUPS = ("metrics", "base_model_metrics", "evaluation", "evaluation_sample_count")
+METRIC_GROUPS = ("metrics", "base_model_metrics", "evaluation", "evaluation_sample_count", "evaluator_score")
+EVALUATOR_OUTCOME = "evaluator"
 
 
 class SiteRound(NamedTuple):
@@ -15,7 +16,7 @@ class SiteRound(NamedTuple):
     proposed_at: str
     member: str
     outcome: str | None
-    """`merged` or the reason of the exclusion. Round 0 has none."""
+    """`merged`, the reason of the exclusion, or `EVALUATOR_OUTCOME`. Round 0 has none."""
     sample_count: int | None
     step_count: int | None
     distance: float | None
@@ -26,6 +27,7 @@ class SiteRound(NamedTuple):
     values: dict[tuple[str, str], float]
     """By group and name. The group `evaluation` is the site's score of this round's model.
 
+    An evaluator's score is in the group `evaluator_score` instead, so that no mean of a column includes both.
     The group `evaluation_sample_count` has each score's count if they differ, and the field is then None.
     """
 
@@ -33,20 +35,25 @@ class SiteRound(NamedTuple):
 def iterate_site_rounds(
     entries: Iterable[dict[str, Any]], history: History, scoreboard: Scoreboard
 ) -> Iterator[SiteRound]:
-    """Yield a row for each member of each described entry, and for each later member that scored its model."""
+    """Yield a row for each member of each described entry, and for each other site that scored its model."""
     for entry in entries:
         updates = {update["member"]: update for update in entry["updates"]}
         outcomes = dict.fromkeys(updates, "merged") | {item["member"]: item["reason"] for item in entry["excluded"]}
         reports = {item["member"]: item for item in describe_evaluations(history, scoreboard, entry["round"])}
-        for name in dict.fromkeys([*entry["members"], *reports]):
-            update, report = updates.get(name, {}), reports.get(name, {})
+        rows = [
+            (name, outcomes.get(name), updates.get(name, {}), reports.get(name, {}), "evaluation")
+            for name in dict.fromkeys([*entry["members"], *reports])
+        ]
+        scores = describe_evaluator_scores(scoreboard, entry["round"])
+        rows += ((item["member"], EVALUATOR_OUTCOME, {}, item, "evaluator_score") for item in scores)
+        for name, outcome, update, report, score_group in rows:
             counts = {metric: count for metric, count in report.get("sample_counts", {}).items() if count}
-            tables = update | {"evaluation": report.get("metrics", {}), "evaluation_sample_count": counts}
+            tables = update | {score_group: report.get("metrics", {}), "evaluation_sample_count": counts}
             yield SiteRound(
                 round=entry["round"],
                 proposed_at=entry["proposed_at"],
                 member=name,
-                outcome=outcomes.get(name),
+                outcome=outcome,
                 sample_count=update.get("reported_sample_count", update.get("sample_count")),
                 step_count=update.get("step_count"),
                 distance=update.get("distance"),

@@ -36,6 +36,7 @@ function createRoundTitle(data) {
 function createRoundCard(data) {
   const { status, open_round: openRound } = data;
   const title = createRoundTitle(data);
+  if (status.role === "evaluator" && status.state === "ready") return createCard(title, "Following", "good", 0, "An evaluator takes part in no round.");
   if (status.state in CARD_BY_STATE || !openRound || status.leader === null) {
     const [figure, tone, note] = CARD_BY_STATE[status.state] ?? CATCH_UP_CARD;
     return createCard(title, figure, tone, status.state === "finished" ? 1 : 0, note);
@@ -83,6 +84,7 @@ function createSiteCard(data) {
   if (catchUp && ["catching_up", "learner"].includes(state)) {
     return createCard("This site", `Fetching model ${catchUp.round}`, "caution", catchUp.bytes_done / catchUp.bytes_total, note);
   }
+  if (status.role === "evaluator") return createCard("This site", "Evaluator", "good", 0, `Neither trains nor votes · ${modelText}`);
   if (!isMember) return createCard("This site", "Not a member", "neutral", 0, note);
   const merges = rounds.filter(({ merged }) => merged.length);
   const reason = merges.at(-1)?.excluded.find(({ member }) => member === name)?.reason;

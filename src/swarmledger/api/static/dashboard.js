@@ -2,7 +2,7 @@
 
 import { createCards } from "./cards.js";
 import { createCharts } from "./charts.js";
-import { createBestRound, createRankingOptions, createRoundDetails } from "./details.js";
+import { createBestRound, createEvaluators, createRankingOptions, createRoundDetails } from "./details.js";
 import { createElement, createName, createNote, formatDateTime, formatTime, updateChildren } from "./elements.js";
 import { Feed } from "./feed.js";
 import { createGrid, createLegend } from "./grid.js";
@@ -49,6 +49,8 @@ function renderPage() {
   const isInvalid = feed.selectedRound === null && (value !== "" || validity.badInput);
   renderSection("details", isInvalid ? createNote(`Enter a whole number from 0 to ${status.committed_round}.`)
     : createRoundDetails(data, feed.selectedRound ?? status.committed_round));
+  renderSection("evaluators", createEvaluators(data));
+  getElement("evaluators-panel").hidden = !status.evaluators.length && !data.evaluator_scores.length;
   renderSection("agents", createAgents(status.agents));
   getElement("agents-panel").hidden = !status.agents.length;
   renderSection("charts", createCharts(data));

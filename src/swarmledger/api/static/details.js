@@ -27,6 +27,7 @@ export function createBestRound({ best, ranking, scores, score_names: names, may
       ["Score", `${formatNumber(best.value, DIGIT_COUNT)}, the ${ADJECTIVE_BY_MODE[best.mode]} `, createName(best.metric)],
       best.estimated_members.length > 0 && ["Estimated for", createNameList(best.estimated_members),
         ". These sites never scored this model, so the score includes their results on other models."],
+      ...createEvaluatorFields(best.evaluator_scores),
       ["Model hash", createHash(best.model_hash)],
       best.best_retained_round !== null
         && ["Export", createElement("code", {}, `swarmledger export SITE_DIR --round ${best.round} --output best.safetensors`)],
@@ -45,7 +46,10 @@ export function createRoundDetails(data, roundNumber) {
   const [, score, estimateCounts] = selectedScore?.[0] === roundNumber ? selectedScore
     : [roundNumber, new Map(scores).get(roundNumber), new Map(data.estimate_counts).get(roundNumber)];
   const commitSeconds = new Map(data.commit_times).get(roundNumber);
-  if (roundNumber === 0) return createFields([["Round", "0, the initial model"], score && ["Score", formatMetrics(score, estimateCounts)]]);
+  const evaluatorFields = createEvaluatorFields(new Map([...data.evaluator_scores, data.selected_evaluator_scores ?? []]).get(roundNumber));
+  if (roundNumber === 0) {
+    return createFields([["Round", "0, the initial model"], score && ["Score", formatMetrics(score, estimateCounts)], ...evaluatorFields]);
+  }
   if (roundNumber > status.committed_round) return createNote(`This site's newest round is ${status.committed_round}.`);
   if (roundNumber < status.first_round) return createNote(`This site has not fetched round ${roundNumber} yet.`);
   if (!round) return createNote(`Loading round ${roundNumber}.`);
@@ -61,9 +65,22 @@ export function createRoundDetails(data, roundNumber) {
     revertingRound && ["Reverted by", createRoundLink(revertingRound, `round ${revertingRound}`), ". The study did not continue from this model."],
     ["Merged", `${round.merged.length} of ${round.merged.length + round.excluded.length} sites`],
     ["Score", scores ? formatMetrics(score ?? {}, estimateCounts) : "not known yet"],
+    ...evaluatorFields,
     ["Local metrics", formatMetrics(round.metrics)],
     ...[...exclusionsByReason].map(([reason, exclusions]) => [formatCode(reason), createNameList(exclusions.map(({ member }) => member))]),
   ]);
+}
+
+// Each evaluator with its score of the newest model that it has scored.
+export function createEvaluators({ status, evaluator_scores: scores }) {
+  const latestByName = new Map(status.evaluators.map((name) => [name, null]));
+  for (const [round, items] of scores) for (const { member, metrics } of items) latestByName.set(member, { round, metrics });
+  return [...latestByName].map(([name, latest]) => createElement("li", {}, createName(name), status.evaluators.includes(name) ? "" : " (removed)",
+    latest ? createNote(createRoundLink(latest.round, `Round ${latest.round}`), `: ${formatMetrics(latest.metrics)} · in no mean`) : createNote("No recent score")));
+}
+
+function createEvaluatorFields(scores = []) {
+  return scores.map(({ member, metrics }) => ["Evaluator", createName(member), `: ${formatMetrics(metrics)}`]);
 }
 
 // A field is [term, ...content], or false to omit it.

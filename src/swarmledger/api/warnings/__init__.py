@@ -27,8 +27,11 @@ def find_warnings(view: PeerView) -> list[Alert]:
         return [*ledger.check_fork(view)]
     if view.state_name == "removed":
         return [*site.check_former_member(view)]
+    if view.role == "evaluator":
+        return [*site.check_evaluator(view), *site.check_disk(view)]
     if view.state_name == "finished":
         return [
+            *site.check_waiting_proposals(view),
             *members.check_stalled_disks(view),
             *models.check_replicas(view),
             *check_files(view),

@@ -26,6 +26,9 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
     """Wait for about one failure timeout until every round and file is safe, read at most `max_age_seconds` ago."""
     if get_peer_state(peer) == "removed":
         return CheckResult([])
+    if peer.is_evaluator:
+        # The members have all of its scores, and rely on none of its copies.
+        return CheckResult(find_warnings(create_view(peer)))
     started_at, timeout_seconds = peer.now, peer.replica.detector.timeout_seconds
     # Monitoring reads no copy, and must not fail while one member is still downloading the newest model.
     is_erasing = max_age_seconds < math.inf

@@ -48,7 +48,17 @@ def check_admission(view: PeerView) -> Iterator[Alert]:
             "not_approved",
             f"{view.name} (fingerprint {format_fingerprint(view.key)}) is not approved yet; send its "
             "member.json to the members, of whom a majority must run "
-            f"`swarmledger member {'replace' if is_name_taken else 'add'}`",
+            f"`swarmledger member {'replace' if is_name_taken else 'add'}`"
+            + ("" if is_name_taken else ", with `--role evaluator` if this site only scores models"),
+        )
+
+
+def check_evaluator(view: PeerView) -> Iterator[Alert]:
+    if not (view.has_quorum or view.is_starting):
+        yield Alert(
+            "no_quorum",
+            f"the evaluator {view.name} does not reach a majority of the members, so it can neither download nor score "
+            "a model; ask them to start their peers, or add a current member's address to `seeds` in peer.toml",
         )
 
 
@@ -166,11 +176,16 @@ def check_proposals(view: PeerView) -> Iterator[Alert]:
                 [proposal_id.hex()],
             )
     yield from _check_format_3_proposals(view)
+    yield from check_waiting_proposals(view)
+
+
+def check_waiting_proposals(view: PeerView) -> Iterator[Alert]:
+    pending = view.pending
     proposal_ids = [
         key
         for key, proposal in pending.proposals.items()
         if key not in pending.approved and view.key not in pending.approvers[key]
-        if not needs_repetition(view.history, proposal)
+        if view.state.can_apply(proposal.change) and not needs_repetition(view.history, proposal)
     ]
     if not proposal_ids or view.key not in view.state.members:
         return

@@ -3,7 +3,7 @@
 from typing import Protocol
 
 from swarmledger.ledger.commands.records import CommandState
-from swarmledger.ledger.governance import Configuration
+from swarmledger.ledger.governance import Change, Configuration
 
 
 class CommandContext(Protocol):
@@ -19,3 +19,4 @@ class CommandContext(Protocol):
     def is_finished(self) -> bool: ...
     @property
     def needs_import(self) -> bool: ...
+    def can_apply(self, change: Change) -> bool: ...

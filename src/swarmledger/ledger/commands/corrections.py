@@ -12,7 +12,15 @@ from msgspec.structs import replace
 from swarmledger.ledger.commands.conflicts import is_contradiction
 from swarmledger.ledger.commands.context import CommandContext
 from swarmledger.ledger.encoding import encode_value
-from swarmledger.ledger.governance import AddMember, Change, Correction, Proposal, Revert, count_common_subjects
+from swarmledger.ledger.governance import (
+    AddEvaluator,
+    AddMember,
+    Change,
+    Correction,
+    Proposal,
+    Revert,
+    count_common_subjects,
+)
 from swarmledger.ledger.signing import Key
 
 Corrections = tuple[Correction, ...]
@@ -40,7 +48,9 @@ def add_corrections(
         elif correction.is_confirmation or encoded in own_changes:
             remaining[encoded] = correction
     # A renewal would repeat a revert, or readmit a member whose own removal has the ID of the mistaken one.
-    renewable = [_create_proposal(context, item) for item in confirmed if not isinstance(item, Revert | AddMember)]
+    renewable = [
+        _create_proposal(context, item) for item in confirmed if not isinstance(item, Revert | AddMember | AddEvaluator)
+    ]
     for encoded, proposal in _index_by_change((*approved, *renewable)).items():
         corrected = [item for item in mistakes if is_contradiction(settings, item.change, proposal.change)]
         corrected += remaining[encoded].replaced if encoded in remaining else ()

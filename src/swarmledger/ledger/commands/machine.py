@@ -1,7 +1,7 @@
 """The rules by which commands change the `CommandState`.
 
-A command is valid if a member signed it with its next sequence number. A valid command always applies. If an entry
-has made it obsolete it has no effect, which its signer sees in the resulting state.
+A command is valid if a member signed it with its next sequence number. An evaluator may sign only scores. A valid
+command always applies. If an entry has made it obsolete it has no effect, which its signer sees in the resulting state.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.commands.approvals import ApprovalTable
 from swarmledger.ledger.commands.context import CommandContext
-from swarmledger.ledger.commands.model_records import ModelOperation
+from swarmledger.ledger.commands.model_records import ModelOperation, ScoreModel
 from swarmledger.ledger.commands.published_models import apply_model_operation, check_model_operation
 from swarmledger.ledger.commands.records import (
     ChangeApprovals,
@@ -52,15 +52,15 @@ class CommandChecker:
         return self._next_sequences.get(key, FIRST_SEQUENCE)
 
     def check_commands(self, commands: Iterable[Command]) -> None:
-        context, members = self._context, self._context.configuration.members
+        context = self._context
         for command in commands:
-            if command.signer not in members:
+            if (name := context.configuration.find_name(command.signer)) is None:
                 raise LedgerError(f"a command is not from a member of round {context.round + 1}")
-            name, expected = members.get_member(command.signer).name, self.get_next_sequence(command.signer)
-            if command.sequence != expected:
+            if command.sequence != (expected := self.get_next_sequence(command.signer)):
                 raise LedgerError(f"a command of {name!r} has sequence {command.sequence}; expected {expected}")
             if not verify_command(context.study_id, command):
                 raise LedgerError(f"a command of {name!r} has an invalid signature")
+            _check_role(name, command.operation, is_evaluator=command.signer not in context.configuration.members)
             _check_operation(context, command.operation)
             self._next_sequences[command.signer] = expected + 1
 
@@ -119,6 +119,13 @@ def end_round(context: CommandContext, admitted_keys: Collection[Key], applied: 
         studies=follow_members(state.studies, members, applied) if applied else state.studies,
         statistics=abandon_statistics(state.statistics, members) if applied else state.statistics,
     )
+
+
+def _check_role(name: str, operation: Operation, *, is_evaluator: bool) -> None:
+    if is_evaluator and not isinstance(operation, Evaluate | ScoreModel):
+        raise LedgerError(f"the evaluator {name!r} may sign only scores, got {type(operation).__name__}")
+    if isinstance(operation, Evaluate) and operation.evaluator_name != (expected := name if is_evaluator else ""):
+        raise LedgerError(f"a score of {name!r} has evaluator_name {operation.evaluator_name!r}; expected {expected!r}")
 
 
 def _check_operation(context: CommandContext, operation: Operation) -> None:

@@ -1,5 +1,7 @@
 """The commands and the replicated state of published models. `published_models.py` has their rules."""
 
+import msgspec
+
 from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.signing import Key
 
@@ -25,6 +27,10 @@ class ScoreModel(Record, frozen=True, tag=34):
 ModelOperation = PublishModel | RetractModel | ScoreModel
 
 
+SiteScores = dict[str, dict[str, tuple[float, int | None]]]
+"""The value and the sample count of each metric, by site name. The dictionaries are never modified."""
+
+
 class PublishedModel(Record, frozen=True):
     name: str
     model_hash: bytes
@@ -33,9 +39,9 @@ class PublishedModel(Record, frozen=True):
     publisher_name: str
     changed_round: int
     """The round whose entry has its last command, or would have it if the study had not finished."""
-    scores: dict[str, dict[str, tuple[float, int | None]]]
-    """The value and the sample count of each metric, by member name. The dictionaries are never modified."""
+    scores: SiteScores
     is_retracted: bool = False
+    evaluator_scores: SiteScores = msgspec.field(default_factory=dict)
 
 
 PublishedModels = tuple[PublishedModel, ...]

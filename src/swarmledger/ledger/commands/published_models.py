@@ -16,6 +16,7 @@ from swarmledger.ledger.commands.model_records import (
     PublishModel,
     RetractModel,
     ScoreModel,
+    SiteScores,
 )
 from swarmledger.ledger.encoding import HASH_SIZE, LedgerError, encode_value
 from swarmledger.ledger.entry import MAX_METRIC_COUNT, check_update_fields
@@ -46,8 +47,8 @@ def change_models(
     context: CommandContext, models: PublishedModels, signer: Key, operation: ModelOperation
 ) -> PublishedModels:
     """Return `models` after `operation`. Raises LedgerError if the rules refuse it."""
-    members, name = context.configuration.members, operation.name
-    previous, member_name = find_published_model(models, name), members.get_member(signer).name
+    configuration, name = context.configuration, operation.name
+    previous, member_name = find_published_model(models, name), configuration.find_name(signer) or ""
     if isinstance(operation, PublishModel):
         model = previous or PublishedModel(name, operation.model_hash, operation.byte_count, signer, member_name, 0, {})
         if model.model_hash != operation.model_hash:
@@ -62,13 +63,10 @@ def change_models(
     elif isinstance(operation, RetractModel):
         _check_publisher(context, previous, signer)
         model = replace(previous, is_retracted=True)
+    elif signer in configuration.members:
+        model = replace(previous, scores=_add_scores(previous.scores, member_name, operation))
     else:
-        scores = {metric: (value, operation.sample_count) for metric, value in operation.metrics.items()}
-        if len(scores := previous.scores.get(member_name, {}) | scores) > MAX_METRIC_COUNT:
-            raise LedgerError(
-                f"this site would have {len(scores)} metrics of {name!r}; the limit is {MAX_METRIC_COUNT}"
-            )
-        model = replace(previous, scores=previous.scores | {member_name: scores})
+        model = replace(previous, evaluator_scores=_add_scores(previous.evaluator_scores, member_name, operation))
     model = replace(model, changed_round=context.round + 1)
     models = tuple(model if item is previous else item for item in models) if previous else (*models, model)
     if not isinstance(operation, RetractModel) and len(encode_value(models)) > MAX_STATE_BYTES:
@@ -86,8 +84,28 @@ def apply_model_operation(
 
 def describe_published_model(model: PublishedModel) -> dict[str, Any]:
     """The evaluations have the fields of those of a round's model."""
+    return {
+        "name": model.name,
+        "model_hash": model.model_hash.hex(),
+        "publisher": model.publisher_name,
+        "is_retracted": model.is_retracted,
+        "evaluations": _describe_scores(model.scores),
+        **({"evaluator_scores": _describe_scores(model.evaluator_scores)} if model.evaluator_scores else {}),
+    }
+
+
+def _add_scores(site_scores: SiteScores, site_name: str, operation: ScoreModel) -> SiteScores:
+    scores = {metric: (value, operation.sample_count) for metric, value in operation.metrics.items()}
+    if len(scores := site_scores.get(site_name, {}) | scores) > MAX_METRIC_COUNT:
+        raise LedgerError(
+            f"this site would have {len(scores)} metrics of {operation.name!r}; the limit is {MAX_METRIC_COUNT}"
+        )
+    return site_scores | {site_name: scores}
+
+
+def _describe_scores(site_scores: SiteScores) -> list[dict[str, Any]]:
     evaluations = []
-    for member_name, scores in sorted(model.scores.items()):
+    for member_name, scores in sorted(site_scores.items()):
         counts = {metric: count for metric, (_, count) in sorted(scores.items())}
         is_uniform = len(set(counts.values())) == 1
         evaluations.append(
@@ -98,13 +116,7 @@ def describe_published_model(model: PublishedModel) -> dict[str, Any]:
                 **({} if is_uniform else {"sample_counts": counts}),
             }
         )
-    return {
-        "name": model.name,
-        "model_hash": model.model_hash.hex(),
-        "publisher": model.publisher_name,
-        "is_retracted": model.is_retracted,
-        "evaluations": evaluations,
-    }
+    return evaluations
 
 
 def _check_publisher(context: CommandContext, model: PublishedModel, signer: Key) -> None:

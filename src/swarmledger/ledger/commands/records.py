@@ -32,6 +32,7 @@ class Evaluate(Record, frozen=True, tag=1):
     sample_count: int
     metrics: dict[str, float]
     is_count_stated: bool = True
+    evaluator_name: str = ""
 
 
 class SetAddress(Record, frozen=True, tag=2):
@@ -71,6 +72,14 @@ class OpenProposal(Record, frozen=True):
     approvers: tuple[Key, ...]
 
 
+class AppliedChange(Record, frozen=True):
+    """A change of the evaluators, and the position of the decision or entry that applied it."""
+
+    round: int
+    index: int
+    proposal: Proposal
+
+
 class ImportProgress(Record, frozen=True):
     """See `ledger/formats/format_4_import.py`."""
 
@@ -95,6 +104,7 @@ class CommandState(Record, frozen=True):
     """Those of a consortium."""
     statistics: Statistics = ()
     published_models: PublishedModels = ()
+    evaluator_changes: tuple[AppliedChange, ...] = ()
 
 
 def sign_command(signer: Signer, sequence: int, operation: Operation) -> Command:
@@ -126,6 +136,7 @@ def _create_evaluation(command: Command, operation: Evaluate) -> Evaluation:
         operation.sample_count,
         operation.metrics,
         operation.is_count_stated,
+        operation.evaluator_name,
     )
 
 
