@@ -1,4 +1,4 @@
-"""Time catch-up, a restart, `log`, `verify` and `audit` against the ledger's length. Prints one JSON object per length.
+"""Time catch-up, a restart, `log`, `report`, `verify` and `audit` by the ledger's length, as one JSON object each.
 
 The peers start on a generated ledger (harness/ledgers.py) and run real rounds on top of it. One peer is wiped
 meanwhile. It has a core of its own, as it would have a machine, and the commands later run on its refilled directory.
@@ -193,6 +193,7 @@ def measure_operations(cluster: LocalCluster, timeout_seconds: float) -> dict:
         "export": ("export", site.path, "--output", model_path),
         "log": ("log", site.path),
         "log_best": ("log", site.path, "--best", "auc", "--mode", "max"),
+        "report": ("report", site.path, "--output", cluster.directory / "report.html"),
         "verify": ("verify", site.path),
         "audit": ("audit", site.path, "--model", model_path, "--output", bundle_path),
         "verify_bundle": ("verify", "--bundle", bundle_path, "--model", model_path),

@@ -73,9 +73,9 @@ class Study:
         evaluation = Evaluation(b"", b"", round_number, self.history.model_hashes[round_number], sequence, 100, metrics)
         return self.signers[site_index].sign_record(evaluation)
 
-    def create_revert(self, round_number):
+    def create_revert(self, round_number, approvers=(0, 1)):
         hashes = hash_text(f"model {round_number}"), hash_text(f"manifest {round_number}")
-        entry = self.create_entry(proposals=[self.create_proposal(Revert(round_number, *hashes))], approvers=[0, 1])
+        entry = self.create_entry(proposals=[self.create_proposal(Revert(round_number, *hashes))], approvers=approvers)
         return replace(entry, model_hash=hashes[0], manifest_hash=hashes[1])
 
     def create_proposal(self, change):

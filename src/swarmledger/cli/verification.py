@@ -1,5 +1,6 @@
 """`verify` and `audit`."""
 
+import shlex
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +30,7 @@ from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.studies import has_genesis, list_founded_paths
 from swarmledger.site.verification import verify_ledger, verify_shared_files
+from swarmledger.site.withdrawal import find_model_without
 from swarmledger.text import format_list
 
 
@@ -53,12 +55,57 @@ def verify_command(
 
 @click.command("audit")
 @site_argument
-@click.option("--model", "model_path", type=MODEL_PATH, required=True, help="A model that the study produced.")
-@click.option("--output", "output_path", type=OUTPUT_FILE, required=True, help="The bundle to write.")
+@click.option("--model", "model_path", type=MODEL_PATH, help="A model that the study produced.")
+@click.option("--output", "output_path", type=OUTPUT_FILE, help="The bundle to write.")
+@click.option("--without", "site_texts", metavar="SITE", multiple=True, help="A name or a site ID. Repeatable.")
+@click.option(
+    "--predecessor",
+    "predecessor_paths",
+    type=DIRECTORY,
+    multiple=True,
+    help="With --without: a site directory of a study that this one continues. Repeatable.",
+)
 @json_option
-def audit_command(site_directory: Path, model_path: Path, output_path: Path, as_json: bool) -> None:
-    """Write the signed evidence of who contributed to a model."""
-    site = Site(site_directory)
+def audit_command(
+    site_directory: Path,
+    model_path: Path | None,
+    output_path: Path | None,
+    site_texts: tuple[str, ...],
+    predecessor_paths: tuple[Path, ...],
+    as_json: bool,
+) -> None:
+    """Write the signed evidence of who contributed to a model, or name the newest retained model without a site."""
+    if site_texts and model_path is None and output_path is None:
+        predecessors = list(map(Site, predecessor_paths))
+        _print_model_without(find_model_without(Site(site_directory), site_texts, predecessors), as_json)
+    elif model_path is not None and output_path is not None and not (site_texts or predecessor_paths):
+        _write_audit_bundle(Site(site_directory), model_path, output_path, as_json)
+    else:
+        raise click.UsageError("pass either --model FILE with --output FILE, or --without SITE")
+
+
+def _print_model_without(result: dict[str, Any], as_json: bool) -> None:
+    if as_json:
+        print_json(result)
+        return
+    print_fields(
+        {"without": ", ".join(result["without"])}
+        | {name: result[name] for name in ("study", "committed_round", "round", "model_hash")}
+    )
+    for name, rounds in result["affected_rounds"].items():
+        print_line(f"These retained rounds of {name} have a contribution: {format_list(rounds[::-1])}")
+    for note in result["notes"]:
+        print_line(note)
+    arguments = f"{shlex.quote(result['directory'])} --round {result['round']}"
+    advice = {
+        "none": "The study's newest model needs no revert.",
+        "revert": f"To continue from this model, a majority runs `swarmledger study revert {arguments}`.",
+        "successor": f"No revert can reach this model. Found a successor with `--continue-from {arguments}`.",
+    }
+    print_line(advice[result["next_step"]])
+
+
+def _write_audit_bundle(site: Site, model_path: Path, output_path: Path, as_json: bool) -> None:
     site.check_output_path(output_path)
     if output_path.exists() and any(map(output_path.samefile, ModelFile(model_path).file_paths)):
         raise click.UsageError("--output must not be the --model file")

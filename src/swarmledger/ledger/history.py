@@ -106,7 +106,7 @@ class History:
         """The model hash of each round, retained or not, or b"" if it is unknown."""
         self.scoreboard = Scoreboard(self.rows, ScoreIndex(list(range(state.round + 1))))
         self.retained = RetainedModels(state.round, state.model_hash, self.scoreboard)
-        self._is_retention_known = self.is_complete or state.settings.retention.keep_best is None
+        self._is_retention_known = self.is_complete or not state.settings.retention.needs_all_rounds
         self.departures = dict(departures)
         self.replaced_keys: dict[Key, Key] = {}
         """For each key that was first admitted as a replacement, the key that it replaced."""

@@ -14,6 +14,7 @@ from swarmledger.ledger.formats.format_1_retention import Format1Retention
 from swarmledger.ledger.formats.format_3_keep_best import Format3BestModels, Format3BestModelsSnapshot
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.keep_best import BestModels, BestModelsState, Selection
+from swarmledger.ledger.lineage import Lineage
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.settings import Retention
@@ -26,6 +27,7 @@ class RetentionSnapshot(msgspec.Struct):
     format_1: Format1Retention
     format_3: Format3BestModelsSnapshot
     best: BestModelsState
+    lineage: Lineage
 
 
 class RetainedModels:
@@ -43,6 +45,7 @@ class RetainedModels:
         self._candidates: dict[bytes, None] = {}
         """The models that the policy has yet to drop or to keep permanently, so that an entry does not rescan all."""
         self.best = BestModels(scoreboard)
+        self.lineage = Lineage()
 
     def __contains__(self, model_hash: object) -> bool:
         return model_hash in self._rounds
@@ -57,6 +60,7 @@ class RetainedModels:
             self._format_1,
             self._format_3.create_snapshot(),
             self.best.state,
+            self.lineage,
         )
 
     def restore_snapshot(self, snapshot: RetentionSnapshot, model_hashes: Sequence[bytes]) -> None:
@@ -65,7 +69,7 @@ class RetainedModels:
         self._policy, self._format_1 = snapshot.policy, snapshot.format_1
         self._candidates = dict.fromkeys(snapshot.candidates)
         self._format_3.restore_snapshot(snapshot.format_3, self._rounds)
-        self.best.state = snapshot.best
+        self.best.state, self.lineage = snapshot.best, snapshot.lineage
 
     def has_score(self, metric: str) -> bool:
         rounds = reversed(self.model_hashes) if metric in self._scoreboard.index.metric_names else ()
@@ -81,6 +85,7 @@ class RetainedModels:
 
         The scoreboard already includes `entry`. `members` are those of its round.
         """
+        self.lineage.add_entry(entry, self.model_hashes[entry.round - 1], self._scoreboard.index)
         self.model_hashes[entry.round] = entry.model_hash
         rounds = self._rounds[entry.model_hash] = self._rounds.pop(entry.model_hash, [])
         rounds.append(entry.round)
@@ -120,7 +125,7 @@ class RetainedModels:
             if not self._format_3.is_among_best(model_hash):
                 self._format_3.discard_model(model_hash)
                 del self._candidates[model_hash]
-                if not self._is_periodic(model_hash, policy):
+                if not self._is_permanent(model_hash, policy):
                     dropped.append(model_hash)
         return dropped
 
@@ -130,7 +135,7 @@ class RetainedModels:
         for model_hash in sorted(self._candidates.keys() - protected, key=lambda value: -self._rounds[value][-1]):
             if selection.is_among_best(model_hash):
                 continue
-            if not self._is_periodic(model_hash, policy):
+            if not self._is_permanent(model_hash, policy):
                 if (target_hash := selection.find_dependent_model(model_hash)) is None:
                     selection.discard_model(model_hash)
                     dropped.append(model_hash)
@@ -139,8 +144,11 @@ class RetainedModels:
             del self._candidates[model_hash]
         return dropped
 
-    def _is_periodic(self, model_hash: bytes, policy: Retention) -> bool:
-        return bool(policy.keep_every and any(number % policy.keep_every == 0 for number in self._rounds[model_hash]))
+    def _is_permanent(self, model_hash: bytes, policy: Retention) -> bool:
+        rounds = self._rounds[model_hash]
+        if policy.keeps_base_models and not self.lineage.base_rounds.isdisjoint(rounds):
+            return True
+        return bool(policy.keep_every and any(number % policy.keep_every == 0 for number in rounds))
 
     def _drop_round(self, round_number: int) -> bytes:
         model_hash = self.model_hashes.pop(round_number)

@@ -40,10 +40,21 @@ class Retention(_Table, frozen=True):
     keep_last: Count | None = None
     keep_every: Count | None = None
     keep_best: KeepBest | None = None
+    keep_before_first_contribution: bool | msgspec.UnsetType = msgspec.UNSET
+    """Hashes cover a table's None values, but no unset key."""
 
     @property
     def keeps_everything(self) -> bool:
-        return self == Retention()
+        return not (self.keep_last or self.keep_every or self.keep_best or self.keeps_base_models)
+
+    @property
+    def keeps_base_models(self) -> bool:
+        return self.keep_before_first_contribution is True
+
+    @property
+    def needs_all_rounds(self) -> bool:
+        """Whether rounds before a checkpoint can decide which later models are kept."""
+        return self.keep_best is not None or self.keeps_base_models
 
     def includes_policy(self, other: "Retention") -> bool:
         """Return whether this policy keeps the models of `other`, also after a change of other rules in both.
@@ -52,6 +63,8 @@ class Retention(_Table, frozen=True):
         """
         rule_pairs = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
         if any(own_rule is not None and other_rule is None for own_rule, other_rule in rule_pairs):
+            return False
+        if self.keeps_base_models != other.keeps_base_models:
             return False
         if other.keep_every and not (self.keep_every and other.keep_every % self.keep_every == 0):
             return False
