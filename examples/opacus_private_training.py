@@ -5,9 +5,11 @@ python examples/opacus_private_training.py SITE_DIR [--epsilon 8] [--delta 1e-5]
 
 The budget covers all updates of the study and its successors, for one scan added or removed. The trainer ends when it
 is spent. It reports no metrics, which would be computed from the scans without noise. Its sample count is public.
+A study with [privacy] sets the budget, and counts the steps in its ledger. In any other study, a local file does.
 """
 
 import argparse
+import contextlib
 import os
 from pathlib import Path
 
@@ -18,6 +20,7 @@ from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
 
 from swarmledger import Client
+from swarmledger.client.retry import Backoff
 from swarmledger.demo.scans import create_site_profile, generate_dataset, get_site_name
 from swarmledger.torch import SwarmCallback, save_model
 
@@ -62,7 +65,9 @@ def read_step_count(step_log_path, arguments):
     return len(steps)
 
 
-def train_site(arguments):
+@contextlib.contextmanager
+def open_step_log(arguments):
+    """Yield a function that records one further step, or returns False if the budget is spent."""
     state_directory = arguments.site_directory or os.environ.get("SWARMLEDGER_STATE_DIRECTORY")
     if not state_directory:
         raise SystemExit("pass SITE_DIR, or set SWARMLEDGER_STATE_DIRECTORY to a directory for the privacy budget")
@@ -70,6 +75,29 @@ def train_site(arguments):
     step_count = read_step_count(step_log_path, arguments)
     if step_count >= arguments.max_steps:
         raise SystemExit(f"the privacy budget of {arguments.max_steps} steps is spent; see {step_log_path}")
+    with step_log_path.open("ab", buffering=0) as step_log:
+
+        def record_step():
+            nonlocal step_count
+            if step_count >= arguments.max_steps:
+                return False
+            step_count += step_log.write(b".")
+            os.fsync(step_log)
+            return True
+
+        yield record_step
+
+
+def train_site(arguments):
+    if budget := Backoff().retry_call(Client(arguments.site_directory).get_status).get("privacy"):
+        arguments.epsilon, arguments.delta = budget["epsilon"], budget["delta"]
+        train_model(arguments, lambda: True)
+    else:
+        with open_step_log(arguments) as record_step:
+            train_model(arguments, record_step)
+
+
+def train_model(arguments, record_step):
     dataset = load_dataset(get_site_name(arguments.site_directory), "train")
     loader = DataLoader(dataset, batch_size=BATCH_SIZE)
     noise_multiplier = get_noise_multiplier(
@@ -91,17 +119,16 @@ def train_site(arguments):
     )
     callback = SwarmCallback(model, arguments.site_directory, sample_count=len(dataset), sync_frequency=len(loader))
     callback.on_train_begin()
-    with step_log_path.open("ab", buffering=0) as step_log:
-        while not callback.should_stop and step_count < arguments.max_steps:
-            scans, labels = next(iter(loader))
-            step_count += step_log.write(b".")
-            os.fsync(step_log)
-            optimizer.zero_grad()
-            nn.functional.binary_cross_entropy_with_logits(model(scans)[:, 0], labels).backward()
-            optimizer.step()
-            callback.on_batch_end()
+    step_count = 0
+    while not callback.should_stop and record_step():
+        scans, labels = next(iter(loader))
+        optimizer.zero_grad()
+        nn.functional.binary_cross_entropy_with_logits(model(scans)[:, 0], labels).backward()
+        optimizer.step()
+        callback.on_batch_end()
+        step_count += 1
     callback.on_train_end()
-    print(f"took {step_count} of {arguments.max_steps} steps with a noise multiplier of {noise_multiplier:.3f}")
+    print(f"took {step_count} steps with a noise multiplier of {noise_multiplier:.3f}")
 
 
 def main():

@@ -46,6 +46,18 @@ def test_model_learns_within_the_budget_and_a_restart_does_not_renew_it(create_c
     assert not cluster[0].has_update(11)
 
 
+def test_example_takes_the_budget_of_a_private_study(create_cluster):
+    pytest.importorskip("opacus")
+    pytest.importorskip("dp_accounting")
+    example = runpy.run_path(str(EXAMPLES_DIRECTORY / NAME))
+    weights = {name: value.numpy() for name, value in example["create_model"]().state_dict().items()}
+    (peer,) = create_cluster(1, weights=weights, privacy={"epsilon": 3, "delta": 1e-6}, close_early=True).peers
+    example["train_site"](argparse.Namespace(site_directory=peer.path, epsilon=8.0, delta=1e-5, max_steps=5))
+    (site,) = peer.get_status()["privacy"]["sites"]
+    assert 2.8 < site["epsilon"] <= 3 and site["steps"][0]["step_count"] in (4, 5)
+    assert not (peer.path / "private_steps.log").exists()
+
+
 def test_successor_continues_the_budget_of_its_predecessor(start_fake_peer, serialize_model, tmp_path):
     pytest.importorskip("opacus")
     example = runpy.run_path(str(EXAMPLES_DIRECTORY / NAME))

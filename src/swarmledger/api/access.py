@@ -38,6 +38,7 @@ TRAINER_ROUTES = frozenset(
         ("GET", "/v1/models"),
         ("GET", "/v1/models/{name}/file"),
         ("PUT", "/v1/models/{name}/evaluation"),
+        ("POST", "/v1/privacy/reservations"),
         ("POST", "/v1/trainer/start"),
         ("POST", "/v1/trainer/end"),
         ("POST", "/v1/trainer/lease"),

@@ -10,6 +10,7 @@ from swarmledger.api.handling import PEER, create_json_response, get_view
 from swarmledger.api.warnings import find_warnings, log_warnings
 from swarmledger.api.warnings.site import forecast_disk, get_required_link_rate
 from swarmledger.errors import RequestError
+from swarmledger.ledger.commands.privacy import describe_privacy
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.history import History
 from swarmledger.ledger.reverts import list_reverted_ranges
@@ -20,7 +21,7 @@ from swarmledger.storage.compression_advice import describe_advice
 
 
 def describe_status(view: PeerView) -> dict[str, Any]:
-    state = view.state
+    state, budget = view.state, view.state.settings.privacy
     return {
         "name": view.name,
         "study_id": state.study_id.hex(),
@@ -46,6 +47,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "initial_max_rounds": view.history.genesis.settings.max_rounds,
         "initial_max_steps_per_round": view.history.genesis.settings.max_steps_per_round,
         "secure_aggregation": state.settings.secure_aggregation,
+        "privacy": budget and describe_privacy(budget, state.command_state.privacy_accounts),
         "min_updates": state.min_updates,
         "training": state.settings.training,
         "last_merged_round": view.history.last_merged_rounds.get(view.key),

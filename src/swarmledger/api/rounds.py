@@ -11,6 +11,7 @@ from aiohttp import web
 
 from swarmledger.api.handling import PEER, create_json_response, parse_query
 from swarmledger.api.handover import BODY_IDLE_TIMEOUT_SECONDS, CHANNELS
+from swarmledger.api.privacy import parse_declaration
 from swarmledger.api.shared_body import SharedBody
 from swarmledger.channels import CHANNEL_HEADER, HEADER_DIGEST_HEADER, UPDATE_LENGTH_HEADER
 from swarmledger.errors import RequestError
@@ -43,6 +44,7 @@ class _UpdateQuery(msgspec.Struct):
     sample_count: int
     preprocessing_fingerprint: str | None = None
     code_hash: str | None = None
+    privacy: str | None = None
     step_count: int | None = None
     metrics: str = "{}"
     base_model_metrics: str = "{}"
@@ -132,6 +134,7 @@ async def _submit_update(request: web.Request, content_length: int | None, body:
         base_model_metrics=_parse_metrics("base_model_metrics", query.base_model_metrics),
         evaluation_sample_count=query.evaluation_sample_count,
         content_length=content_length,
+        privacy=None if query.privacy is None else parse_declaration(query.privacy),
     )
     update_hash = await submit_update(request.app[PEER], update, body)
     return create_json_response({"update_hash": update_hash.hex()}, 202)

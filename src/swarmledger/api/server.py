@@ -14,6 +14,7 @@ from swarmledger.api import (
     governance,
     handover,
     monitoring,
+    privacy,
     published_models,
     rounds,
     statistics,
@@ -37,7 +38,7 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 _STATUS_CODES = {
     400: ("bad_request",),
     401: ("unauthorized",),
-    403: ("forbidden", "not_member", "requirement_unmet"),
+    403: ("forbidden", "not_member", "requirement_unmet", "privacy_violation", "budget_spent"),
     404: ("not_found", "not_committed", "not_released"),
     408: ("upload_interrupted",),
     409: (
@@ -89,6 +90,7 @@ def create_application(peer: Peer, limiter: ConnectionLimiter, overrides: RouteO
         *evaluations.FULL_ROUTES,
         *statistics.FULL_ROUTES,
         *published_models.FULL_ROUTES,
+        *privacy.FULL_ROUTES,
         *trainer.FULL_ROUTES,
         *agent.FULL_ROUTES,
         *handover.FULL_ROUTES,

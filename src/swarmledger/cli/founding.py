@@ -45,7 +45,12 @@ from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import LOST_VOTE_ERROR, SiteReader
 from swarmledger.site.reused_keys import check_founder_record
 from swarmledger.site.study_file import read_consortium_settings, read_study_settings
-from swarmledger.site.successor import check_successor_settings, describe_missing_consent, list_setting_changes
+from swarmledger.site.successor import (
+    check_successor_settings,
+    describe_missing_consent,
+    inherit_spending,
+    list_setting_changes,
+)
 from swarmledger.storage.compression_advice import describe_advice, recommend_compression
 from swarmledger.storage.models import create_layout
 from swarmledger.text import format_bytes
@@ -135,6 +140,7 @@ def genesis_command(
             print_fork_notice(reader)
             layout, digest, predecessor = read_predecessor(reader, round_number, model_path)
             genesis = create_genesis(settings, founders, layout, digest, predecessor)
+            genesis = inherit_spending(reader.history.state, genesis)
             changes = compare_with_predecessor(reader, genesis, allow_setting_changes)
         other_fields["changed_settings"] = changes if as_json else "; ".join(changes) or "none"
     elif model_path is not None:

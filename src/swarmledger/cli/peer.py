@@ -11,6 +11,7 @@ import click
 
 from swarmledger.cli.options import json_option, site_argument
 from swarmledger.cli.output import print_fields, print_json, print_line, print_result
+from swarmledger.cli.privacy import print_privacy
 from swarmledger.cli.site_wide import map_studies
 from swarmledger.cli.studies import print_studies
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
@@ -59,6 +60,7 @@ def status_command(site_directory: Path, check: bool, no_verify: bool, as_json: 
         print_fields(_summarize_status(status))
         if status.get("studies"):
             print_studies(status["studies"])
+        print_privacy(status.get("privacy"))
         _print_agents(status["agents"])
         for warning in status["warnings"]:
             print_line(f"warning: {warning}")

@@ -67,6 +67,7 @@ def create_study(
     from swarmledger.site.model_file import ModelFile
     from swarmledger.site.reader import SiteReader
     from swarmledger.site.study_file import read_study_settings
+    from swarmledger.site.successor import inherit_spending
 
     if (continue_from is None) != (round_number is None):
         raise click.UsageError("--continue-from and --round must be passed together")
@@ -91,6 +92,7 @@ def create_study(
             geneses = [
                 create_genesis(settings, invited, layout, digest, predecessor, version) for settings in settings_list
             ]
+            geneses = [inherit_spending(reader.history.state, genesis) for genesis in geneses]
             for genesis in geneses:
                 compare_with_predecessor(reader, genesis, allow_setting_changes)
             if model_path is None:

@@ -16,6 +16,7 @@ from swarmledger.cli.output import (
     print_table,
     show_progress,
 )
+from swarmledger.cli.privacy import print_privacy
 from swarmledger.cli.records import print_fork_notice, verify_stored_models
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors
@@ -262,6 +263,7 @@ def _print_summary(summary: dict[str, Any], as_json: bool, conclusion: str) -> N
         print_line(f"The statistic {name!r} has the totals of {len(statistic['members'])} sites.")
     for model in summary.get("published_models", ()):
         print_line(f"{model['publisher']} published {model['name']!r}, which {len(model['evaluations'])} sites scored.")
+    print_privacy(summary.get("privacy"))
     if evaluations := summary.get("evaluations"):
         rows = [row for evaluation in evaluations for row in format_score_rows(evaluation)]
         print_table([["EVALUATED BY", "SAMPLE COUNT", "METRICS"], *rows])

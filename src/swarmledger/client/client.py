@@ -10,7 +10,7 @@ import os
 import time
 from collections.abc import Generator, Iterable, Mapping
 from pathlib import Path
-from typing import Any, Self, SupportsIndex
+from typing import Any, Self, SupportsFloat, SupportsIndex
 
 from numpy.typing import ArrayLike, NDArray
 
@@ -27,6 +27,7 @@ from swarmledger.client.model import (
     read_weights,
 )
 from swarmledger.client.presence import TrainerLease, announce_training
+from swarmledger.client.privacy import PrivacyRun
 from swarmledger.client.retry import MIN_DELAY_SECONDS, Backoff, logger
 from swarmledger.client.score_histograms import DEFAULT_BIN_COUNT, create_score_histograms
 from swarmledger.client.statistics import create_submission, fetch_total, send_submission
@@ -228,6 +229,10 @@ class Client:
     def get_statistics(self, name: str, timeout_seconds: float | None = 300) -> dict[str, NDArray[Any]]:
         """Return the totals of the statistic `name`. Waits up to `timeout_seconds` for the last contributor."""
         return fetch_total(self._connection, name, timeout_seconds)
+
+    def create_privacy_run(self, noise_multiplier: SupportsFloat, sampling_rate: SupportsFloat) -> PrivacyRun:
+        """For a study with `[privacy]`: return the counter of this process's DP-SGD steps, which `submit` declares."""
+        return PrivacyRun(self._connection, noise_multiplier, sampling_rate, self.dry_run)
 
     def poll_task(self) -> Task | None:
         """Return the open round's task if the peer has no update for it, and otherwise None. Does not wait or retry.

@@ -15,6 +15,7 @@ from numpy.typing import ArrayLike
 from swarmledger.client.http import ApiConnection, HttpStatusError
 from swarmledger.client.model import Model
 from swarmledger.client.presence import TrainerLease
+from swarmledger.client.privacy import PrivacyRun
 from swarmledger.client.retry import Backoff, logger
 from swarmledger.client.update import LazyWeights, Metrics, Update
 from swarmledger.errors import SwarmLedgerError
@@ -52,6 +53,7 @@ class Task:
         self.base_model_hash = base_model.model_hash
         self.site_name: str = status["name"]
         self.is_secure: bool = status.get("secure_aggregation", False)
+        self.is_private: bool = status.get("privacy") is not None
         self.config: dict[str, Any] = status["training"]
         self.max_rounds: int | None = status.get("max_rounds")
         self.max_steps: int | None = status.get("max_steps_per_round")
@@ -87,12 +89,14 @@ class Task:
         base_model_metrics: Metrics | None = None,
         evaluation_sample_count: SupportsIndex | None = None,
         untrained_tensors: Iterable[str] = (),
+        privacy_run: PrivacyRun | None = None,
         timeout_seconds: float | None = None,
     ) -> Outcome:
         """Upload the full `weights`, and return once the peer has taken them or the round no longer can.
 
         `evaluation_sample_count` is the number of samples behind `base_model_metrics`.
         `untrained_tensors` names the tensors that had no gradient. They are merged with the base model's values.
+        A study with `[privacy]` needs the `privacy_run` that has granted the steps of the training.
         An invalid update raises `RequestError`. Outages are retried, for at most `timeout_seconds` if that is given.
         """
         update = Update(
@@ -104,6 +108,7 @@ class Task:
             base_model_metrics,
             evaluation_sample_count,
             untrained_tensors,
+            None if privacy_run is None else privacy_run.create_declaration(),
         )
         if self._dry_run:
             update.check_values()

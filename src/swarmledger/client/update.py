@@ -22,6 +22,7 @@ from swarmledger.client.http import ApiConnection
 from swarmledger.client.model import TRANSFER_TIMEOUT_SECONDS, Model
 from swarmledger.code_hash import get_declared_code_hash
 from swarmledger.errors import RequestError
+from swarmledger.ledger.commands.privacy_records import PrivacyDeclaration
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import check_sample_count, check_update_fields
 from swarmledger.merge.layout import ModelLayout
@@ -68,6 +69,7 @@ class Update:
         base_model_metrics: Metrics | None = None,
         evaluation_sample_count: SupportsIndex | None = None,
         untrained_tensors: Iterable[str] = (),
+        privacy: PrivacyDeclaration | None = None,
     ) -> None:
         self.round = base_model.round + 1
         self._layout = base_model.layout
@@ -84,6 +86,7 @@ class Update:
             count = convert_sample_count("evaluation_sample_count", evaluation_sample_count)
             self._query["evaluation_sample_count"] = count
         self._query |= {name: msgspec.json.encode(table) for name, table in tables.items()}
+        self._query |= {} if privacy is None else {"privacy": msgspec.json.encode(privacy)}
         with _convert_validation_errors():
             check_update_fields(self._sample_count, steps, **tables)
             self._weights = weights if isinstance(weights, LazyWeights) else _convert_weights(weights)

@@ -10,7 +10,7 @@ from pathlib import Path
 from swarmledger.consortium.budget import SiteBudget
 from swarmledger.consortium.drafts import DraftStore
 from swarmledger.consortium.first_sums import check_first_sums, find_first_sum_keys
-from swarmledger.consortium.founding import Draft, is_same_request
+from swarmledger.consortium.founding import Draft, is_same_request, list_data_set_claims
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands import studies as rules
 from swarmledger.ledger.commands.records import ChangeApprovals, Operation
@@ -94,6 +94,7 @@ class StudyConsent:
         await self._withdraw_lost_proposal(names)
         if await self._find_repeated_proposal(drafts, invites_all) is None:
             self._check_members(drafts[0])
+            self._check_data_sets(drafts)
             await asyncio.to_thread(self._budget.check_new_studies, [draft.template for draft in drafts])
 
     async def propose_studies(
@@ -129,9 +130,17 @@ class StudyConsent:
                 await asyncio.to_thread(self._install_files, draft, model_path, archive)
             draft_hashes = tuple(draft.compute_hash() for draft in drafts)
             study_names = tuple(draft.name for draft in drafts)
-            operation = ProposeStudies(study_names, draft_hashes, invited_keys, min_founder_count, tuple(incarnations))
+            operation = ProposeStudies(
+                study_names,
+                draft_hashes,
+                invited_keys,
+                min_founder_count,
+                tuple(incarnations),
+                list_data_set_claims(drafts),
+            )
             await submit_operation(root, operation)
             if rules.find_proposal(get_catalog(root), proposal_id := rules.compute_creation_id(draft_hashes)) is None:
+                self._check_data_sets(drafts)
                 raise RequestError("invalid_proposal", f"another site has just proposed {format_list(study_names)}")
             return proposal_id
 
@@ -172,6 +181,10 @@ class StudyConsent:
         if not proposal.is_invited(self._root.key):
             names = format_list([study.name for study in proposal.studies])
             raise RequestError("not_member", f"{self._root.config.name!r} is not invited to {names}")
+
+    def _check_data_sets(self, drafts: Sequence[Draft]) -> None:
+        if conflict := rules.find_data_set_conflict(get_catalog(self._root), list_data_set_claims(drafts)):
+            raise RequestError("invalid_proposal", conflict)
 
     def _check_members(self, draft: Draft) -> None:
         root, invited = self._root, draft.template.founders

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from swarmledger.documents import decode_json
 from swarmledger.ledger.code import remove_signature
-from swarmledger.ledger.commands.study_records import Consent
-from swarmledger.ledger.encoding import LedgerError, encode_value
+from swarmledger.ledger.commands.study_records import Consent, DataSetClaim
+from swarmledger.ledger.encoding import LedgerError, encode_value, hash_value
 from swarmledger.ledger.genesis import Genesis, check_genesis, parse_genesis
 from swarmledger.ledger.state import create_initial_state
 
@@ -37,6 +37,18 @@ def parse_draft(content: bytes, consortium_id: bytes) -> Draft:
         raise LedgerError(f"the draft of {template.settings.name!r} is not for the consortium {consortium_id.hex()}")
     create_initial_state(template)
     return Draft(content, template)
+
+
+def list_data_set_claims(drafts: Sequence[Draft]) -> tuple[DataSetClaim, ...]:
+    """Return none if no study has a privacy budget."""
+    claims = []
+    for template in (draft.template for draft in drafts):
+        budget, predecessor_id = (
+            template.settings.privacy,
+            template.predecessor.study_id if template.predecessor else b"",
+        )
+        claims.append(DataSetClaim(hash_value(budget.data_set), predecessor_id) if budget else DataSetClaim())
+    return tuple(claims) if any(claim.data_set_hash for claim in claims) else ()
 
 
 def is_same_request(first: Draft, second: Draft) -> bool:

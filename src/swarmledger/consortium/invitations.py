@@ -10,7 +10,7 @@ from swarmledger.consortium.consent import StudyConsent, get_catalog, is_invitat
 from swarmledger.consortium.drafts import DraftStore
 from swarmledger.consortium.founding import Draft, create_study_genesis
 from swarmledger.errors import RequestError, SwarmLedgerError
-from swarmledger.ledger.commands.studies import find_proposal
+from swarmledger.ledger.commands.studies import find_proposal, iterate_studies
 from swarmledger.ledger.commands.study_records import FoundStudies, StudyProposal
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.signing import format_fingerprint
@@ -67,6 +67,13 @@ class InvitationHandler:
         root = self._root
         if not root.replica.quorum.is_current or root.replica.log_confirmed_at < root.replica.quorum.gained_at:
             return
+        for other, _, study in iterate_studies(get_catalog(root)):
+            is_participant = any(item.key == root.key or item.name == root.config.name for item in other.consents)
+            if study.data_set_hash and is_participant and other.proposal_id != proposal.proposal_id:
+                raise RequestError(
+                    "requirement_unmet",
+                    f"it is not approved automatically, because it may use the records whose budget is in {study.name}",
+                )
         for draft in await self._drafts.load_drafts(proposal):
             template = replace(draft.template, settings=replace(draft.template.settings, min_first_updates=None))
             if cause := root.config.find_unmet_requirement(create_initial_state(template)):

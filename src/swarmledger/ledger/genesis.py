@@ -8,6 +8,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 
 from swarmledger.documents import DocumentError, convert_document
+from swarmledger.ledger.commands.privacy_records import NoisySteps, PrivacyAccount, PrivacyAccounts
 from swarmledger.ledger.encoding import HASH_SIZE, LedgerError, Record, check_format_version
 from swarmledger.ledger.formats.format_1 import SETTING_NAMES
 from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
@@ -52,6 +53,8 @@ class Genesis(Record, frozen=True):
     is_consortium: bool = False
     """Such a ledger records members and studies. It stays paused, and its model is a placeholder."""
     origin: StudyOrigin | None = None
+    privacy_accounts: PrivacyAccounts = ()
+    """The final ones of the predecessor."""
 
     @property
     def rules(self) -> FormatRules:
@@ -91,6 +94,13 @@ class _OriginDocument(msgspec.Struct):
     nonce: str
 
 
+class _AccountDocument(msgspec.Struct):
+    member_name: str
+    keys: Annotated[list[str], msgspec.Meta(min_length=1)]
+    epsilon: Annotated[float, msgspec.Meta(ge=0)]
+    totals: tuple[NoisySteps, ...]
+
+
 class _GenesisDocument(_VersionedDocument):
     founders: list[_MemberDocument]
     created_at_milliseconds: Annotated[int, msgspec.Meta(ge=0, le=_MAX_TIME_MILLISECONDS)]
@@ -102,6 +112,7 @@ class _GenesisDocument(_VersionedDocument):
     tensor_catalog: TensorCatalog = EMPTY_CATALOG
     is_consortium: bool = False
     origin: _OriginDocument | None = None
+    privacy_accounts: tuple[_AccountDocument, ...] = ()
 
 
 DocumentT = TypeVar("DocumentT", bound=_VersionedDocument)
@@ -146,6 +157,7 @@ def parse_member(document: Any) -> Member:
 def format_genesis(genesis: Genesis) -> dict[str, Any]:
     """Return the content of genesis.json."""
     has_catalog, origin = genesis.tensor_catalog != EMPTY_CATALOG, genesis.origin
+    accounts = list(map(_format_account, genesis.privacy_accounts))
     return {
         "format_version": genesis.format_version,
         "created_at_milliseconds": genesis.created_at_milliseconds,
@@ -156,6 +168,7 @@ def format_genesis(genesis: Genesis) -> dict[str, Any]:
         "predecessor": _format_predecessor(genesis.predecessor),
         **({"is_consortium": True} if genesis.is_consortium else {}),
         **({"origin": {"consortium_id": origin.consortium_id.hex(), "nonce": origin.nonce.hex()}} if origin else {}),
+        **({"privacy_accounts": accounts} if accounts else {}),
         "tensors": genesis.tensors,
         **({"tensor_catalog": msgspec.to_builtins(genesis.tensor_catalog)} if has_catalog else {}),
     }
@@ -176,6 +189,7 @@ def parse_genesis(document: Any) -> Genesis:
         tensor_catalog=fields.tensor_catalog,
         is_consortium=fields.is_consortium,
         origin=None if fields.origin is None else _create_origin(fields.origin),
+        privacy_accounts=tuple(map(_create_account, fields.privacy_accounts)),
     )
     check_genesis(genesis)
     return genesis
@@ -199,6 +213,16 @@ def _format_predecessor(predecessor: Predecessor | None) -> dict[str, Any] | Non
 def _create_predecessor(fields: _PredecessorDocument) -> Predecessor:
     study_id = _parse_hex("predecessor.study_id", fields.study_id)
     return Predecessor(study_id, fields.round, _parse_hex("predecessor.entry_hash", fields.entry_hash))
+
+
+def _format_account(account: PrivacyAccount) -> Any:
+    keys = [key.hex() for key in account.keys]
+    return msgspec.to_builtins(_AccountDocument(account.member_name, keys, account.epsilon, account.totals))
+
+
+def _create_account(fields: _AccountDocument) -> PrivacyAccount:
+    keys = tuple(_parse_hex(f"a key of the account {fields.member_name!r}", key, KEY_SIZE) for key in fields.keys)
+    return PrivacyAccount(fields.member_name, keys, fields.epsilon, fields.totals)
 
 
 def _create_origin(fields: _OriginDocument) -> StudyOrigin:

@@ -264,6 +264,8 @@ def apply_change(configuration: Configuration, change: Change, format_version: i
         return dataclasses.replace(configuration, next_format_version=change.format_version)
     settings, members = configuration.settings, list(configuration.members)
     if isinstance(change, SetSettings):
+        if any(key.partition(".")[0] == "privacy" for key in change.values):
+            raise LedgerError("the setting privacy is fixed by the genesis")
         settings = update_settings(settings, change.values, format_version or configuration.next_format_version)
     else:
         if isinstance(change, JoinChange):

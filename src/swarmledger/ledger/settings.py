@@ -88,6 +88,14 @@ class StudyCode(_Table, frozen=True):
     signature: Annotated[str, Meta(pattern=r"\A[0-9a-f]{128}\Z")] | None = None
 
 
+class PrivacyBudget(_Table, frozen=True):
+    """What each site may spend on one data set. `ledger/commands/privacy.py` has the rules."""
+
+    epsilon: Annotated[float, Meta(gt=0, le=1e6)]
+    delta: Annotated[float, Meta(gt=0, lt=1)]
+    data_set: Annotated[str, Meta(min_length=1, max_length=200)] = "default"
+
+
 class StudySettings(_Table, frozen=True):
     """A setting that is added later needs the default None or False, which the study ID does not cover."""
 
@@ -117,6 +125,7 @@ class StudySettings(_Table, frozen=True):
     max_rollback_count: Annotated[int, Meta(ge=0, le=2**40)] | None = None
     """The most members that are rolled back undetected at one time. None stands for one less than a majority."""
     code: StudyCode | None = None
+    privacy: PrivacyBudget | None = None
 
     @property
     def effective_clip_distance(self) -> float:
@@ -176,6 +185,10 @@ def parse_settings(table: Mapping[str, Any], format_version: int = LEDGER_FORMAT
             f'invalid study settings: merge = "median" needs compression = "lossless", got "{settings.compression}". '
             'Rounding errors do not cancel in a median; merge = "clipped_mean" supports compression'
         )
+    if settings.privacy is not None and not get_format_rules(format_version).has_privacy:
+        raise LedgerError(f"invalid study settings: format {format_version} lacks [privacy]")
+    if settings.privacy is not None and settings.retention.keep_best is not None:
+        raise LedgerError("invalid study settings: retention.keep_best needs scores, which [privacy] refuses")
     for name in ("max_distance_ratio", "max_sample_count_ratio"):
         if 0 < (ratio := getattr(settings, name) or 0) <= 1:
             raise LedgerError(

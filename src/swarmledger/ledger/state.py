@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from swarmledger.ledger.commands.machine import apply_commands, end_round
+from swarmledger.ledger.commands.privacy import open_accounts
 from swarmledger.ledger.commands.records import Command, CommandState
 from swarmledger.ledger.commands.statistic_records import AddStatistic
 from swarmledger.ledger.contributions import ContributionRule
@@ -229,6 +230,7 @@ class StudyState:
 def create_initial_state(genesis: Genesis) -> StudyState:
     study_id = hash_value(genesis)
     members = create_member_set(genesis.founders, genesis.settings)
+    accounts = open_accounts(genesis.privacy_accounts, genesis.founders) if genesis.settings.privacy else ()
     return StudyState(
         study_id=study_id,
         round=0,
@@ -248,6 +250,7 @@ def create_initial_state(genesis: Genesis) -> StudyState:
         last_extended_round=None,
         format_version=genesis.format_version,
         membership_hash=study_id,
+        command_state=CommandState(privacy_accounts=accounts),
     )
 
 

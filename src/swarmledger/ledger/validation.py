@@ -5,6 +5,7 @@ from collections.abc import Container
 
 from swarmledger.ledger.code import compute_code_hash_prefix
 from swarmledger.ledger.commands.machine import CommandChecker
+from swarmledger.ledger.commands.privacy import check_unnoised_values
 from swarmledger.ledger.encoding import (
     HASH_SIZE,
     LedgerError,
@@ -101,6 +102,8 @@ def check_update_header(state: StudyState, header: UpdateHeader, *, is_attested:
         header.sample_count, header.step_count, metrics=header.metrics, base_model_metrics=header.base_model_metrics
     )
     check_sample_count("evaluation_sample_count", header.evaluation_sample_count)
+    if header.metrics or header.base_model_metrics:
+        check_unnoised_values(state.settings, f"the metrics in the update of {name!r}")
     check_code_bits(state, header)
     if header.code_hash_prefix != compute_code_hash_prefix(state.settings):
         raise LedgerError(f"the update of {name!r} does not declare the code of round {state.round + 1}")
@@ -114,6 +117,10 @@ def _check_update_list(state: StudyState, value: Entry | MaskedList, attested_ke
         check_update_header(state, header, is_attested=header.signer in attested_keys)
     for header in value.excluded_updates:
         check_update_header(state, header)
+    if state.settings.privacy is not None:
+        spender_keys = {key for account in state.command_state.privacy_accounts if account.runs for key in account.keys}
+        if any(header.signer not in spender_keys for header in value.updates):
+            raise LedgerError(f"{subject} has an update of a site without a reservation of its privacy budget")
     positions = [state.members.get_merge_position(header.signer) for header in value.updates]
     if positions != sorted(positions):
         raise LedgerError(f"the updates of {subject} are not in group order")

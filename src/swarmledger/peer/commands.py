@@ -13,6 +13,7 @@ from collections.abc import Callable
 from swarmledger import tuning
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.machine import CommandChecker
+from swarmledger.ledger.commands.privacy import check_private_operation
 from swarmledger.ledger.commands.records import Command, Operation, sign_command
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.entry import Decision, Entry, Position
@@ -169,4 +170,9 @@ class CommandSubmitter:
             raise RequestError(
                 "too_many_requests", f"this site has reached the limit of {own_count} requests after the finish"
             )
-        return sign_command(self._signer, CommandChecker(state).get_next_sequence(key), request.create_operation(state))
+        operation = request.create_operation(state)
+        try:
+            check_private_operation(state.settings, operation)
+        except LedgerError as error:
+            raise RequestError("privacy_violation", str(error)) from error
+        return sign_command(self._signer, CommandChecker(state).get_next_sequence(key), operation)

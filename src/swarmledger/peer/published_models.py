@@ -8,6 +8,7 @@ from swarmledger.ledger.commands.published_models import change_models, check_mo
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.peer import Peer
+from swarmledger.peer.privacy import refuse_unnoised_values
 from swarmledger.peer.queries import (
     refuse_if_forked,
     require_admission,
@@ -54,6 +55,7 @@ async def get_published_model(peer: Peer, name: str) -> PublishedModel:
 async def _check_request(peer: Peer, operation: ModelOperation) -> None:
     if peer.history.genesis.is_consortium:
         raise RequestError("bad_request", "a consortium has no models; use a study's directory, SITE_DIR/studies/NAME")
+    refuse_unnoised_values(peer, "published models and their scores")
     require_recovery(peer)
     await wait_for_leader_log(peer)
     _check_operation(peer, operation)

@@ -29,6 +29,7 @@ from swarmledger.ledger.members import MemberSet, normalize_name
 from swarmledger.ledger.statistics import ArrayValues, Layout, check_name, create_layout, encode_arrays
 from swarmledger.masking.statistics import compute_digest, mask_payload
 from swarmledger.peer.peer import Peer
+from swarmledger.peer.privacy import refuse_unnoised_values
 from swarmledger.peer.queries import (
     refuse_if_forked,
     require_admission,
@@ -46,6 +47,7 @@ async def submit_statistics(
 ) -> dict[str, Any]:
     """Return once the log has this site's masked `arrays`. Without `member_names`, every member contributes."""
     _refuse_consortium(peer)
+    refuse_unnoised_values(peer, "statistics")
     names = None if member_names is None else set(map(normalize_name, member_names))
     try:
         check_name("a statistic's name", name)

@@ -26,6 +26,7 @@ from swarmledger.masking.earlier_sums import (
 )
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, Buffer, SchemaError
 from swarmledger.peer.peer import Peer
+from swarmledger.peer.privacy import reserve_update
 from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum
 from swarmledger.preprocessing import check_preprocessing_fingerprint
 from swarmledger.round.blocks import BlockSource
@@ -52,6 +53,9 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
     if peer.consent.needs_history:
         await require_history(peer, 0)
         _check_round(peer, request)
+    if peer.history.state.settings.privacy is not None or request.privacy is not None:
+        await reserve_update(peer, request)
+        _check_round(peer, request)
     own_update = peer.data.session.own_update
     if own_update.receiving_count >= _MAX_CONCURRENT_SUBMISSIONS:
         raise RequestError("too_many_requests", f"{own_update.receiving_count} updates are already being received")
@@ -73,6 +77,7 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
             message = f"this site already submitted another update for round {request.round}"
             raise RequestError("conflicting_update", message)
         own_update.sign_update(submission, header)
+    peer.trainer.last_declaration = None if request.privacy is None else (request.round, request.privacy)
     peer.data.record_submission(request.round, header.update_hash, peer.now - started_at)
     return header.update_hash
 

@@ -21,6 +21,7 @@ from collections.abc import Iterator
 
 from swarmledger import tuning
 from swarmledger.errors import RequestError
+from swarmledger.ledger.commands.privacy_records import PrivacyDeclaration
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
@@ -45,6 +46,8 @@ class TrainerTracker:
     """Only the declaration is stored. After a restart the rounds wait for any other trainer again."""
 
     def __init__(self, key: Key, history: History, database: Database, context: TaskContext) -> None:
+        self.last_declaration: tuple[int, PrivacyDeclaration] | None = None
+        """The round and the privacy declaration of the last update that was taken."""
         self._key = key
         self._history = history
         self._database = database

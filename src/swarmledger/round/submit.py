@@ -15,6 +15,7 @@ from collections.abc import AsyncIterator, Mapping
 from typing import NamedTuple
 
 from swarmledger import tuning
+from swarmledger.ledger.commands.privacy_records import PrivacyDeclaration
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.merge.codecs import Codec
@@ -22,6 +23,7 @@ from swarmledger.merge.codecs.quantized import subtract_vector_distance
 from swarmledger.merge.manifest import hash_chunk, hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
+from swarmledger.merge.unnoised import check_unnoised_tensors
 from swarmledger.merge.untrained import parse_untrained_tensors, restore_base_tensors
 from swarmledger.round.blocks import (
     BlockPipeline,
@@ -55,6 +57,7 @@ class UpdateRequest:
     evaluation_sample_count: int | None = None
     preprocessing_fingerprint: str | None = None
     code_hash: str | None = None
+    privacy: PrivacyDeclaration | None = None
 
 
 class ChunkFigures(NamedTuple):
@@ -94,6 +97,7 @@ class Submission(abc.ABC):
         self._runtime = runtime
         self._body_hash = hashlib.sha256()
         self._untrained_names = frozenset[str]()
+        self._is_private = False
         self._digests: dict[int, bytes] = {}
         self._index_digests: dict[int, bytes] = {}
         """For each chunk that changes an index tensor, the digest of its part of these tensors."""
@@ -114,6 +118,7 @@ class Submission(abc.ABC):
         self._body_hash.update(header)
         runs = await runtime.run_compute(len(header), lambda: layout.map_header(header[HEADER_PREFIX_BYTES:]))
         self._untrained_names = parse_untrained_tensors(layout, header)
+        self._is_private = request.privacy is not None
         source = body if isinstance(body, BlockSource) else StreamSource(body, choose_batch_bytes(layout), runtime)
         encode_chunks = functools.partial(self._encode_chunks, base=base)
         pipeline = BlockPipeline(source, remainder, self._body_hash, ChunkSplitter(layout, runs), encode_chunks)
@@ -131,6 +136,8 @@ class Submission(abc.ABC):
     def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
         """Several threads call this at once. The header's sums of the distances are exact, so order has no effect."""
         restored = self._restore_untrained_tensors(chunks, base)
+        if self._is_private:
+            check_unnoised_tensors(self._layout, chunks | restored, base.read_chunk_set)
         results = self._compute_checked_chunks(chunks | restored, base)
         if restored != self._restore_untrained_tensors(chunks, base):
             raise ChangedBlockError(f"one of the chunks {sorted(restored)} changed during its encoding")

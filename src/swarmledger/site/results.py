@@ -1,9 +1,11 @@
-"""The evidence of statistics, published models and evaluators: the entries and decisions up to their last change."""
+"""The evidence of totals, published models, evaluators and spending: the log up to their last change."""
 
 from collections.abc import Iterable
 from typing import Any
 
 from swarmledger.ledger.commands.model_records import ModelOperation
+from swarmledger.ledger.commands.privacy import describe_privacy
+from swarmledger.ledger.commands.privacy_records import ReserveSteps
 from swarmledger.ledger.commands.published_models import describe_published_model
 from swarmledger.ledger.commands.statistic_records import StatisticOperation
 from swarmledger.ledger.commands.statistics import describe_statistic
@@ -16,19 +18,20 @@ from swarmledger.site.reader import SiteReader
 
 
 def find_last_result(reader: SiteReader) -> int:
-    """Return the last round that released a total or changed a published model or the evaluators, or 0.
+    """Return the last round that released a total or changed a published model, the evaluators or a spending, or 0.
 
     It may be the open round.
     """
     state = reader.command_state
     rounds = [item.release_round or 0 for item in state.statistics]
     rounds += (item.round for item in state.evaluator_changes)
+    rounds += (account.changed_round for account in state.privacy_accounts)
     return max(rounds + [item.changed_round for item in state.published_models], default=0)
 
 
 def list_result_decisions(reader: SiteReader) -> list[CommittedDecision]:
-    """Return the open round's decisions, up to the last one about a statistic, a published model or an evaluator."""
-    decisions, types = list(reader.decisions), StatisticOperation | ModelOperation
+    """Return the open round's decisions, up to the last one that `summarize_results` depends on."""
+    decisions, types = list(reader.decisions), StatisticOperation | ModelOperation | ReserveSteps
     positions = {(item.round, item.index) for item in reader.command_state.evaluator_changes}
     while decisions and decisions[-1].value.position not in positions:
         if any(isinstance(item.operation, types) for item in decisions[-1].value.commands):
@@ -51,9 +54,11 @@ def verify_decisions(state: StudyState, decisions: Iterable[CommittedDecision]) 
 
 def summarize_results(state: StudyState) -> dict[str, Any]:
     """It omits the empty fields, as do the bundles of earlier formats."""
+    budget = state.settings.privacy
     results = {
         "statistics": {item.name: describe_statistic(item) for item in state.command_state.statistics if item.total},
         "published_models": [describe_published_model(item) for item in state.command_state.published_models],
         "evaluators": list(map(describe_admission, list_admissions(state.command_state.evaluator_changes))),
+        "privacy": budget and describe_privacy(budget, state.command_state.privacy_accounts),
     }
     return {name: value for name, value in results.items() if value}

@@ -8,7 +8,9 @@ import msgspec
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.code import remove_signature
+from swarmledger.ledger.commands.privacy import open_accounts
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
+from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.history import History
 from swarmledger.ledger.settings import StudySettings, flatten_table
 from swarmledger.ledger.state import StudyState
@@ -57,6 +59,31 @@ def describe_missing_consent(history: History, successor: StudyState) -> str | N
     if not names:
         return None
     return f"unmasked updates of {format_list(names)}, who did not approve turning secure_aggregation off"
+
+
+def inherit_spending(latest: StudyState, successor: Genesis) -> Genesis:
+    """Return `successor` with the privacy accounts of its predecessor. No option overrides these refusals."""
+    if (budget := latest.settings.privacy) != successor.settings.privacy:
+        expected = "no [privacy]" if budget is None else f"[privacy] with {msgspec.json.encode(budget).decode()}"
+        raise SwarmLedgerError(f"a successor has its predecessor's privacy budget, so study.toml needs {expected}")
+    if budget is None:
+        return successor
+    if not latest.is_finished:
+        raise SwarmLedgerError(
+            f"the study {latest.settings.name!r} can still spend its privacy budget, because this site has not seen it "
+            "finish; run `swarmledger study finish` first"
+        )
+    inherited = tuple(
+        msgspec.structs.replace(account, runs=(), changed_round=0) for account in latest.command_state.privacy_accounts
+    )
+    accounts, keys = open_accounts(inherited, successor.founders), {founder.key for founder in successor.founders}
+    absent_names = [account.member_name for account in accounts if account.totals and keys.isdisjoint(account.keys)]
+    if absent_names and (new_names := [account.member_name for account in accounts[len(inherited) :]]):
+        raise SwarmLedgerError(
+            f"the founders {format_list(new_names)} would get a new privacy budget, and may be the absent sites "
+            f"{format_list(absent_names)}; a site keeps its name in a successor, and a new site can join it later"
+        )
+    return msgspec.structs.replace(successor, privacy_accounts=inherited)
 
 
 def check_successor_settings(earlier: Iterable[StudySettings], latest: StudyState, successor: StudyState) -> None:

@@ -26,6 +26,7 @@ from swarmledger.torch.model_guard import ModelGuard
 from swarmledger.torch.optimizer_set import OptimizerSet
 from swarmledger.torch.options import FrameworkHooks, ModelHook
 from swarmledger.torch.pacing import RoundPacer
+from swarmledger.torch.privacy import PrivacyMonitor
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.replica import Replica
 from swarmledger.torch.schedule_set import ScheduleSet, create_metric_error
@@ -101,6 +102,8 @@ class SwarmCallback:
         self._local_tensors, self._allow_differing_ties, self._dry_run = local_tensors, allow_differing_ties, dry_run
         self._schedules = ScheduleSet()
         self._gradients = GradientMonitor()
+        self._privacy: PrivacyMonitor | None = None
+        self._has_scores = evaluate_model is not None or evaluation_sample_count is not None
         self._round_fraction = 0.0
         self._non_finite_count = 0
         self._is_secure = self._is_closed = self._has_ended = False
@@ -162,8 +165,10 @@ class SwarmCallback:
     def on_batch_end(self, batch: int | None = None) -> None:
         """Call after the optimizer's step. `batch` is accepted for HPE Swarm Learning scripts and is not used."""
         self.guard.end_step()
-        self._pacer.count_step()
-        self._synchronize_if_due()
+        # The number of Opacus's partial batches depends on the sample, so they are no steps.
+        if self._privacy is None or self._privacy.has_new_step():
+            self._pacer.count_step()
+            self._synchronize_if_due()
 
     def on_epoch_end(self, epoch: int | None = None) -> None:
         self._pacer.warn_about_uncounted_steps()
@@ -208,6 +213,8 @@ class SwarmCallback:
         self._is_closed = self.should_stop = True
         self.termination.release()
         self._gradients.stop_round()
+        if self._privacy is not None:
+            self._privacy.release()
         self._session.close()
         self._schedules.release()
         self._optimizers.release()
@@ -267,6 +274,8 @@ class SwarmCallback:
         """For a framework that has rebuilt its optimizers during the training. It then attaches their schedulers."""
         self._schedules.release()
         self._optimizers.replace_optimizers(optimizers)
+        if self._privacy is not None:
+            self._privacy.watch_optimizer(self._optimizers.optimizers)
 
     @contextmanager
     def _stop_on_termination(self) -> Iterator[None]:
@@ -307,6 +316,11 @@ class SwarmCallback:
         self._pacer.has_trained = True
         self._optimizers.check_step()
         round_fraction = self._ranks.broadcast_number(self._pacer.compute_round_fraction(self._session.seconds_left))
+        if round_fraction < 1 and self._privacy is not None:
+            with self._stop_on_termination():
+                round_fraction = round_fraction if self._privacy.reserve_next_step() else 1
+            if self.should_stop:
+                return
         if round_fraction < 1:
             self._set_progress(round_fraction)
             self.guard.schedule_full_check()
@@ -327,8 +341,13 @@ class SwarmCallback:
 
     def _synchronize_model(self) -> None:
         assert self.round is not None
-        start_time = time.monotonic()
+        start_time, privacy = time.monotonic(), self._privacy
         with use_mode(self._model, is_training=True):
+            if privacy is not None and not privacy.is_update_reserved():
+                logger.warning("round %d gets no update, because a step has exceeded the privacy budget", self.round)
+                self._discard_training()
+                self._stop_private_training(privacy)
+                return
             if tensor_names := set(self._ranks.run_on_all_ranks(self._replica.check_update)) - {None}:
                 self._recover_from_non_finite_update(min(map(str, tensor_names)))
                 return
@@ -340,10 +359,11 @@ class SwarmCallback:
             self.last_outcome = self._session.submit_update(
                 weights=self._replica.export_update(),
                 sample_count=self._sample_count,
-                step_count=self._pacer.step_count or None,
+                step_count=(self._pacer if privacy is None else privacy).step_count or None,
                 metrics=metrics,
                 base_model_metrics=self._reported_metrics,
                 untrained_tensors=sorted(untrained_names),
+                privacy_run=privacy and privacy.run,
             )
         if self._dry_run:
             self.should_stop = True
@@ -359,6 +379,7 @@ class SwarmCallback:
             self._replica.receive_model(),
         ):
             plan = self._session.wait_for(lambda session: session.wait_for_round(loaded_round, is_retry))
+            privacy = self._start_private_round(plan) if plan.is_private else None
             needs_history = loaded_round is None or plan.follows_revert
             study = self._session.wait_for(StudySession.fetch_site_history) if needs_history else None
             scores, restored_names = self._fetch_scores(), set[str]()
@@ -371,6 +392,8 @@ class SwarmCallback:
             # They are views of the committed copy, whose buffer could otherwise not be reused.
             self._optimizers.set_proximal_anchors(dict)
             self._replica.load_committed_model(restored_names)
+            if privacy is not None:
+                privacy.record_constants()
             self._hooks.is_modified = False
             self._local_sync.watch_untrained_layers()
         if plan.model_round == loaded_round:
@@ -402,7 +425,28 @@ class SwarmCallback:
             self._stop_training()
         else:
             self._local_sync.prune_history()
+        if privacy is not None and not privacy.reserve_next_step():
+            self._stop_private_training(privacy)
         self._pacer.begin_training(self._session.seconds_left)
+
+    def _start_private_round(self, plan: RoundPlan) -> PrivacyMonitor:
+        if self._has_scores:
+            raise SwarmLedgerError(
+                "a study with [privacy] refuses metrics, which have no noise; remove evaluate_model and "
+                "evaluation_sample_count, and score the model for this site alone in on_merged_model"
+            )
+        self._privacy = self._privacy or PrivacyMonitor(self._model, self._optimizers.optimizers, self._session)
+        self._privacy.start_round(min(filter(None, (plan.max_steps, self._pacer.sync_frequency)), default=None))
+        return self._privacy
+
+    def _stop_private_training(self, privacy: PrivacyMonitor) -> None:
+        if privacy.has_study_ended():
+            self._begin_round()
+        else:
+            logger.warning(
+                "this site's privacy budget is spent, so it stops with the model of round %d", self.model_round
+            )
+            self._stop_training()
 
     def _has_missed_revert(self, study: dict[str, Any]) -> bool:
         """A restarted script has the state of its checkpoint, which may be older than the site's last update."""
@@ -435,15 +479,20 @@ class SwarmCallback:
     def _stop_training(self) -> None:
         self.should_stop = True
         self.guard.release()
+        if self._privacy is not None:
+            self._privacy.release()
         self._session.report_evaluation(self._reported_metrics)
 
-    def _recover_from_non_finite_update(self, tensor_name: str) -> None:
-        """Restart the same round, which may need this site's update to reach `min_updates`."""
-        self._non_finite_count += 1
+    def _discard_training(self) -> None:
         self._replica.restore_committed_state()
         self.guard.record_committed_model()
         self._start_training()
         self._optimizers.reset_state()
+
+    def _recover_from_non_finite_update(self, tensor_name: str) -> None:
+        """Restart the same round, which may need this site's update to reach `min_updates`."""
+        self._non_finite_count += 1
+        self._discard_training()
         problem = f"tensor {tensor_name!r} has a non-finite value in round {self.round}"
         if self._non_finite_count >= MAX_NON_FINITE_UPDATE_COUNT:
             raise SwarmLedgerError(f"{problem}: {self._non_finite_count} consecutive updates were non-finite")

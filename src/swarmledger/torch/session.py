@@ -32,6 +32,7 @@ class RoundPlan:
     max_rounds: int | None = None
     max_steps: int | None = None
     is_secure: bool = False
+    is_private: bool = False
 
 
 def fetch_study_limits(site_directory: str | os.PathLike[str] | None) -> tuple[int | None, int | None]:
@@ -60,6 +61,7 @@ class StudySession:
         self._client = Client(site_directory, dry_run=dry_run, preprocessing_fingerprint=preprocessing_fingerprint)
         self._client.receive_weights = receive_weights
         self._tasks = self._client.iter_tasks()
+        self.create_privacy_run = self._client.create_privacy_run
 
     def wait_for_round(self, loaded_round: int | None, is_retry: bool) -> RoundPlan:
         """`loaded_round` is that of the last model that the trainer has received completely.
@@ -88,7 +90,11 @@ class StudySession:
         else:
             self.model_round, model_hash = task.round - 1, task.base_model_hash
         new_rounds = range(0) if loaded_round is None else range(loaded_round + 1, self.model_round + 1)
-        settings = () if task is None else (task.round, task.config, task.max_rounds, task.max_steps, task.is_secure)
+        settings = (
+            ()
+            if task is None
+            else (task.round, task.config, task.max_rounds, task.max_steps, task.is_secure, task.is_private)
+        )
         return RoundPlan(self.model_round, model_hash, any(map(self._is_revert, new_rounds)), *settings)
 
     def fetch_site_history(self) -> dict[str, Any]:

@@ -44,6 +44,11 @@ class SharedSession:
         """It is 0 on the other ranks."""
         return 0.0 if self._session is None or self._session.task is None else self._session.task.seconds_left
 
+    @property
+    def local_session(self) -> StudySession | None:
+        """It is None on the other ranks."""
+        return self._session
+
     def open(self, ranks: RankGroup, receive_weights: WeightReceiver) -> None:
         self._ranks = ranks
         ranks.run_on_rank_zero(lambda: setattr(self, "_session", self._create_session(receive_weights)))

@@ -7,7 +7,7 @@ import { createElement, createName, createNote, formatDateTime, formatTime, upda
 import { Feed } from "./feed.js";
 import { createGrid, createLegend } from "./grid.js";
 import { getHealth, isHistoryUnknown } from "./health.js";
-import { createAgents, createChanges, createProposals, createWarnings } from "./lists.js";
+import { createAgents, createChanges, createPrivacy, createProposals, createWarnings } from "./lists.js";
 
 const getElement = (id) => document.getElementById(id);
 const feed = new Feed(renderPage);
@@ -53,6 +53,8 @@ function renderPage() {
   getElement("evaluators-panel").hidden = !status.evaluators.length && !data.evaluator_scores.length;
   renderSection("agents", createAgents(status.agents));
   getElement("agents-panel").hidden = !status.agents.length;
+  renderSection("privacy", status.privacy ? createPrivacy(status.privacy, data.may_lack_scores) : "");
+  getElement("privacy-panel").hidden = !status.privacy;
   renderSection("charts", createCharts(data));
   renderSection("proposals", createProposals(data));
   renderSection("changes", createChanges(data));

@@ -1,6 +1,6 @@
-// The warnings, the agents, the pending proposals and the history of changes.
+// The warnings, the agents, the privacy budget, the pending proposals and the history of changes.
 
-import { createElement, createNameList, createNote, formatCode, formatDateTime } from "./elements.js";
+import { createElement, createName, createNameList, createNote, formatCode, formatDateTime } from "./elements.js";
 import { getWarningTone } from "./health.js";
 
 export function createWarnings(warnings, isStale, memberNames) {
@@ -23,6 +23,14 @@ export function createAgents(agents) {
     namesByLabel.set(label, [...(namesByLabel.get(label) ?? []), member]);
   }
   return [...namesByLabel].map(([label, names]) => createElement("li", {}, label, createNote(createNameList(names))));
+}
+
+export function createPrivacy({ epsilon: budget, delta, sites }, mayLackCommands) {
+  const items = sites.toSorted((first, second) => second.epsilon - first.epsilon).map(({ member, epsilon, steps }) => {
+    const stepCount = steps.reduce((sum, item) => sum + item.step_count, 0);
+    return createElement("li", {}, createName(member), `: epsilon ${epsilon} of ${budget}`, createNote(`delta ${delta} · ${stepCount} steps`));
+  });
+  return mayLackCommands ? [createElement("li", { class: "note" }, "This site may lack the newest spending."), ...items] : items;
 }
 
 export function createProposals({ proposals, may_lack_rounds: mayLackRounds }) {

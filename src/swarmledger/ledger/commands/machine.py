@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from swarmledger.ledger.commands.approvals import ApprovalTable
 from swarmledger.ledger.commands.context import CommandContext
 from swarmledger.ledger.commands.model_records import ModelOperation, ScoreModel
+from swarmledger.ledger.commands.privacy import admit_members, apply_reservation, check_private_operation
+from swarmledger.ledger.commands.privacy_records import ReserveSteps
 from swarmledger.ledger.commands.published_models import apply_model_operation, check_model_operation
 from swarmledger.ledger.commands.records import (
     ChangeApprovals,
@@ -34,7 +36,7 @@ from swarmledger.ledger.commands.study_records import StudyOperation
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import check_evaluation, check_update_fields
 from swarmledger.ledger.formats import format_4_import
-from swarmledger.ledger.governance import Proposal
+from swarmledger.ledger.governance import JoinChange, Proposal
 from swarmledger.ledger.signing import Key, verify_record
 
 FIRST_SEQUENCE = 2**52
@@ -71,13 +73,15 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
         return state
     addresses, approvals, progress = dict(state.addresses), ApprovalTable(context), state.import_progress
     studies, statistics, models = state.studies, state.statistics, state.published_models
-    members = context.configuration.members
+    members, accounts = context.configuration.members, state.privacy_accounts
     for command in commands:
         match operation := command.operation:
             case ChangeApprovals():
                 approvals.change_approvals(command.signer, operation)
             case SetAddress(address):
                 addresses[command.signer] = address
+            case ReserveSteps():
+                accounts = apply_reservation(context, accounts, command.signer, operation)
             case ImportRecords() if context.needs_import and not progress.is_complete:
                 progress = format_4_import.add_records(context, progress, command.signer, operation)
                 if progress.is_complete:
@@ -100,6 +104,7 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
         studies=studies,
         statistics=statistics,
         published_models=models,
+        privacy_accounts=accounts,
     )
 
 
@@ -109,6 +114,8 @@ def end_round(context: CommandContext, admitted_keys: Collection[Key], applied: 
     remaining_keys = members.indices.keys() - admitted_keys
     approvals, next_sequences = ApprovalTable(context), dict(state.next_sequences)
     approvals.end_round(remaining_keys)
+    if (accounts := state.privacy_accounts) and applied:
+        accounts = admit_members(accounts, (item.change for item in applied if isinstance(item.change, JoinChange)))
     # A site's evaluations under a new key must supersede those under its former keys.
     next_sequences |= dict.fromkeys(admitted_keys, max(next_sequences.values(), default=FIRST_SEQUENCE) + 1)
     return replace(
@@ -118,6 +125,7 @@ def end_round(context: CommandContext, admitted_keys: Collection[Key], applied: 
         import_progress=ImportProgress(),
         studies=follow_members(state.studies, members, applied) if applied else state.studies,
         statistics=abandon_statistics(state.statistics, members) if applied else state.statistics,
+        privacy_accounts=accounts,
     )
 
 
@@ -129,6 +137,7 @@ def _check_role(name: str, operation: Operation, *, is_evaluator: bool) -> None:
 
 
 def _check_operation(context: CommandContext, operation: Operation) -> None:
+    check_private_operation(context.configuration.settings, operation)
     match operation:
         case Evaluate():
             check_update_fields(operation.sample_count, None, metrics=operation.metrics)

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from swarmledger.ledger.commands.model_records import ModelOperation, PublishedModels
+from swarmledger.ledger.commands.privacy_records import PrivacyAccounts, ReserveSteps
 from swarmledger.ledger.commands.statistic_records import StatisticOperation, Statistics
 from swarmledger.ledger.commands.study_records import StudyOperation, StudyProposal
 from swarmledger.ledger.encoding import Record
@@ -54,7 +55,14 @@ class ImportRecords(Record, frozen=True, tag=3):
 
 
 Operation = (
-    ChangeApprovals | Evaluate | SetAddress | ImportRecords | StudyOperation | StatisticOperation | ModelOperation
+    ChangeApprovals
+    | Evaluate
+    | SetAddress
+    | ImportRecords
+    | StudyOperation
+    | StatisticOperation
+    | ModelOperation
+    | ReserveSteps
 )
 
 
@@ -105,6 +113,7 @@ class CommandState(Record, frozen=True):
     statistics: Statistics = ()
     published_models: PublishedModels = ()
     evaluator_changes: tuple[AppliedChange, ...] = ()
+    privacy_accounts: PrivacyAccounts = ()
 
 
 def sign_command(signer: Signer, sequence: int, operation: Operation) -> Command:

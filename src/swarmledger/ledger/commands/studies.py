@@ -2,7 +2,7 @@
 
 | Command | Takes effect if |
 |---|---|
-| `ProposeStudies` | No study has one of its names, and the signer is invited |
+| `ProposeStudies` | No study has one of its names, its data sets are free, and the signer is invited |
 | `ApproveStudies` | The signer is invited and has no consent yet, so a recorded incarnation never changes |
 | `DeclineStudies` | The signer is invited, and is no participant of founded studies |
 | `FoundStudies` | Its consents are the current ones: a majority of the invited, and at least `min_founder_count` |
@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from swarmledger.ledger.commands.study_records import (
     ApproveStudies,
     Consent,
+    DataSetClaim,
     DeclineStudies,
     Extension,
     FoundStudies,
@@ -61,6 +62,8 @@ def check_study_operation(operation: StudyOperation) -> None:
             raise LedgerError(f"a proposal has {len(names)} studies; expected 1 to {MAX_SWEEP_STUDY_COUNT}")
         if not len(names) == len(operation.draft_hashes) == len(operation.incarnations):
             raise LedgerError("a proposal needs one draft hash and one incarnation for each study")
+        if len(operation.data_set_claims) not in (0, len(names)):
+            raise LedgerError("a proposal needs one data set claim for each study, or none")
         if len({name.casefold() for name in names}) < len(names):
             raise LedgerError(f"two of the studies {', '.join(names)} have the same name")
         for name in names:
@@ -99,6 +102,22 @@ def find_creation_conflict(catalog: Catalog, members: MemberSet, names: Sequence
     return None
 
 
+def find_data_set_conflict(catalog: Catalog, claims: Sequence[DataSetClaim]) -> str | None:
+    """The studies of one data set form a chain of successors, so that one account covers all of a site's spending."""
+    last_studies = {study.data_set_hash: study for _, _, study in iterate_studies(catalog)}
+    claims = [claim for claim in claims if claim.data_set_hash]
+    if len({claim.data_set_hash for claim in claims}) < len(claims):
+        return "the studies of a sweep would each spend the whole budget of one privacy.data_set; propose one study"
+    for claim in claims:
+        study = last_studies.get(claim.data_set_hash)
+        if study is not None and not (study.study_id and study.study_id == claim.predecessor_id):
+            return (
+                f"the study {study.name!r} holds the budget of this privacy.data_set; finish it and pass it to "
+                "--continue-from, or set another privacy.data_set if no site uses a record in both studies"
+            )
+    return None
+
+
 def list_deletion_voters(study: StudyRecord, members: MemberSet) -> list[Member]:
     return [members.get_member(key) for key in study.final_keys if key in members]
 
@@ -112,17 +131,18 @@ def apply_study_operation(catalog: Catalog, members: MemberSet, signer: Member, 
     """`signer` has the site's current address."""
     if not isinstance(operation, ProposeStudies):
         return tuple(filter(None, (_apply_to_proposal(item, members, signer, operation) for item in catalog)))
+    claims = operation.data_set_claims or [DataSetClaim()] * len(operation.names)
+    fields = zip(operation.names, operation.draft_hashes, claims, strict=True)
     proposal = StudyProposal(
         compute_creation_id(operation.draft_hashes),
-        tuple(map(StudyRecord, operation.names, operation.draft_hashes)),
+        tuple(StudyRecord(name, draft_hash, data_set_hash=claim.data_set_hash) for name, draft_hash, claim in fields),
         operation.invited_keys,
         operation.min_founder_count,
         (Consent(signer.key, signer.name, signer.address, operation.incarnations),),
     )
     is_valid = proposal.is_invited(signer.key) and not find_proposal(catalog, proposal.proposal_id)
-    return (
-        (*catalog, proposal) if is_valid and not find_creation_conflict(catalog, members, operation.names) else catalog
-    )
+    conflict = find_creation_conflict(catalog, members, operation.names) or find_data_set_conflict(catalog, claims)
+    return (*catalog, proposal) if is_valid and not conflict else catalog
 
 
 def follow_members(catalog: Catalog, members: MemberSet, applied: Iterable[Proposal]) -> Catalog:

@@ -1,7 +1,8 @@
 """What a consortium's ledger records about its studies, and the commands that change it (`studies.py`).
 
-Every member reads these records, so they hold no setting and no model hash. Those are in each study's *draft*: its
-genesis with the invited members as founders. Only the invited members get the draft, and its nonce blinds its hash.
+Every member reads these records, so they hold no model hash, and of the settings only the hash of `privacy.data_set`.
+The rest is in each study's *draft*: its genesis with the invited members as founders. Only the invited members get the
+draft, and its nonce blinds its hash.
 """
 
 from swarmledger.ledger.encoding import Record
@@ -21,6 +22,8 @@ class StudyRecord(Record, frozen=True):
     is_deleted: bool = False
     decision_count: int = 0
     """The most decisions after the finish that a member has reported. A suspended peer with fewer must catch up."""
+    data_set_hash: bytes = b""
+    """That of `privacy.data_set`, if the study has a budget."""
 
 
 class Consent(Record, frozen=True):
@@ -88,6 +91,13 @@ class StudyProposal(Record, frozen=True):
         return next((consent for consent in self.consents if consent.key == key and not consent.has_left), None)
 
 
+class DataSetClaim(Record, frozen=True):
+    """The data set whose privacy budget a study spends, and the study whose spending it inherits."""
+
+    data_set_hash: bytes = b""
+    predecessor_id: bytes = b""
+
+
 class ProposeStudies(Record, frozen=True, tag=20):
     """It includes the proposer's consent."""
 
@@ -96,6 +106,8 @@ class ProposeStudies(Record, frozen=True, tag=20):
     invited_keys: tuple[Key, ...]
     min_founder_count: int
     incarnations: tuple[bytes, ...]
+    data_set_claims: tuple[DataSetClaim, ...] = ()
+    """One for each study, or none if no study has a budget."""
 
 
 class ApproveStudies(Record, frozen=True, tag=21):

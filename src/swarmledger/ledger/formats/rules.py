@@ -54,6 +54,7 @@ class FormatRules:
         self.has_masking_keys = version >= 5
         self.has_narrow_updates = version >= 5
         self.has_code = version >= 5
+        self.has_privacy = version >= 5
         self.has_large_groups = version >= 5
         """Before, the default and the limit of `max_group_size` are 64."""
 
