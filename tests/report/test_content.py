@@ -12,12 +12,16 @@ from swarmledger.ledger.commands.model_records import PublishModel, ScoreModel
 from swarmledger.ledger.commands.statistic_records import Definition, Statistic
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember
 from swarmledger.ledger.statistics import ArraySpec
+from swarmledger.report.content import create_report
+from swarmledger.report.page import render_page
 from swarmledger.report.plots import create_plot
 from swarmledger.report.pooled import collect_statistics, hide_small_counts
 from swarmledger.report.records import PooledStatistic
 from swarmledger.report.rounds import summarize_rounds
+from swarmledger.report.rows import iterate_rows
 from swarmledger.report.scores import collect_score_cells
 from tests.ledger.builders import Study, hash_text
+from tests.ledger.test_privacy import BUDGET, reserve_steps
 
 
 def hide_arrays(**sums):
@@ -77,8 +81,8 @@ def test_no_margin_determines_a_small_count():
 
 
 class RecordedStudy(Study):
-    def __init__(self):
-        super().__init__()
+    def __init__(self, **settings):
+        super().__init__(**settings)
         self.entries = []
 
     def commit_entry(self, entry):
@@ -99,6 +103,11 @@ class RecordedStudy(Study):
     def create_reader(self):
         return SimpleNamespace(
             history=self.history,
+            site=SimpleNamespace(config=SimpleNamespace(is_consortium_study=False)),
+            fork=None,
+            check_database=lambda: None,
+            check_history=lambda _: None,
+            describe_round=lambda number: {"round": number},
             command_state=self.state.command_state,
             create_scoreboard=lambda: self.history.scoreboard,
             iterate_entries=lambda: self.entries,
@@ -150,3 +159,11 @@ def test_plots_of_extreme_values_stay_inside_their_frame(values):
     plot = create_plot(list(enumerate(values)), "round", "loss", 170, [], 1)
     coordinates = [float(text) for line in plot.iter("polyline") for text in re.findall("[^ ,]+", line.get("points"))]
     assert all(0 <= value <= float(plot.get("width")) for value in coordinates)
+
+
+def test_private_study_shows_each_epsilon_rounded_up():
+    study = RecordedStudy(privacy=BUDGET)
+    reserve_steps(study, 1, 100, 1.23451)
+    report = create_report(study.create_reader(), 0, 10, None)
+    assert [row.value for row in iterate_rows(report) if row.section == "privacy"] == [0, 1.23451, 0]
+    assert b"site-1</th><td>1.2346<" in render_page(report)

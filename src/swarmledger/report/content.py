@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from swarmledger.ledger.commands.privacy import describe_privacy
 from swarmledger.report.folds import collect_folds, select_round
 from swarmledger.report.pooled import collect_statistics
 from swarmledger.report.records import Report
@@ -17,7 +18,9 @@ def create_report(reader: SiteReader, round_number: int | None, min_count: int, 
     if reverting_round := history.scoreboard.find_reverting_round(model_round):
         notes.append(f"Round {reverting_round} reverted this model: the study did not continue from it.")
     scores = collect_score_cells(reader, model_round)
-    if not any(cell.source == "round" for cell in scores):
+    if (budget := history.state.settings.privacy) is not None:
+        notes.append("Omitted: scores and statistics, which a study with a privacy budget refuses.")
+    elif not any(cell.source == "round" for cell in scores):
         notes.append(f"No site has scored the model of round {model_round}; see Client.submit_evaluation.")
     scored_names = {cell.model for cell in scores if cell.source == "published"}
     notes += (
@@ -47,4 +50,5 @@ def create_report(reader: SiteReader, round_number: int | None, min_count: int, 
         learning_curves=learning_curves,
         participation=participation,
         statistics=statistics,
+        privacy=None if budget is None else describe_privacy(budget, reader.command_state.privacy_accounts),
     )

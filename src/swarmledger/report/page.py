@@ -1,5 +1,6 @@
 """A report as one HTML file, without scripts or external resources."""
 
+import decimal
 import importlib.resources
 import math
 from collections.abc import Callable, Iterator, Sequence
@@ -43,6 +44,7 @@ def render_page(report: Report) -> bytes:
         body.append(create_element("ul", *(create_element("li", note) for note in report.notes)))
     for create_section in (_create_scores, _create_folds, _create_roc, _create_curves, _create_sites, _create_sums):
         body.extend(list(create_section(report)))
+    body.extend(list(_create_privacy(report)))
     page = create_element("html", head, body, lang="en")
     return b"<!doctype html>\n" + ElementTree.tostring(page, "unicode", method="html").encode() + b"\n"
 
@@ -137,7 +139,7 @@ def _create_roc(report: Report) -> Iterator[Element]:
                 *map(_format_total, (len(curve.members), curve.positive_count, curve.negative_count)),
                 f"{curve.auc:.3f}",
                 f"{curve.lower_bound:.3f} to {curve.upper_bound:.3f}",
-                f"{math.ceil(curve.max_binning_error * 1e4) / 1e4:.4f}",
+                _format_upper_bound(curve.max_binning_error),
             ]
         )
         for curve in report.roc_curves
@@ -178,6 +180,17 @@ def _create_sites(report: Report) -> Iterator[Element]:
     yield create_table("Updates", header, rows)
 
 
+def _create_privacy(report: Report) -> Iterator[Element]:
+    if (privacy := report.privacy) is not None:
+        yield from _create_heading(
+            "Differential privacy",
+            f"The budget is epsilon = {privacy['epsilon']:g} at delta = {privacy['delta']:g}. Each site's epsilon is "
+            "rounded up, and covers all steps that it has declared so far, also those of later and reverted rounds.",
+        )
+        rows = [create_row([site["member"], _format_upper_bound(site["epsilon"])]) for site in privacy["sites"]]
+        yield create_table("Spending", ["Site", "Epsilon"], rows)
+
+
 def _create_sums(report: Report) -> Iterator[Element]:
     if report.statistics:
         rule = f"Counts below {report.min_count} are hidden, and so are neighboring values from which a total would "
@@ -205,6 +218,11 @@ def _format_total(value: float | None) -> Content:
     if value is None:
         return create_element("small", HIDDEN_TEXT)
     return f"{value:,}" if isinstance(value, int) else f"{value:,.10g}"
+
+
+def _format_upper_bound(value: float) -> str:
+    with decimal.localcontext(rounding=decimal.ROUND_CEILING):
+        return f"{decimal.Decimal(repr(value)):.4f}"
 
 
 def _format_score(value: float | None) -> str:

@@ -97,3 +97,5 @@ class Report(msgspec.Struct):
     learning_curves: list[LearningCurve]
     participation: list[Participation]
     statistics: list[PooledStatistic]
+    privacy: dict[str, Any] | None
+    """The budget's `epsilon` and `delta`, and the `sites` with all their spending so far, as in an audit bundle."""

@@ -51,6 +51,11 @@ def iterate_rows(report: Report) -> Iterator[Row]:
                 yield Row("participation", site=site.site, field=field, value=value)
         for reason, count in site.exclusions.items():
             yield Row("exclusion", site=site.site, field=reason, value=count)
+    if (privacy := report.privacy) is not None:
+        yield from (Row("privacy_budget", field=field, value=privacy[field]) for field in ("epsilon", "delta"))
+        yield from (
+            Row("privacy", site=item["member"], field="epsilon", value=item["epsilon"]) for item in privacy["sites"]
+        )
     for table in report.statistics:
         yield from (Row("contributor", site=site, name=table.name) for site in table.members)
         for field, values in table.sums.items():
