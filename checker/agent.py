@@ -84,15 +84,8 @@ async def run_agent(
     machine = Machine(state_directory, record_directory, peer_command, job_count)
     if plan.batch and plan.batch.join_count > machine.settings.spare_count:
         raise HarnessError(f"{plan.batch.join_count} joins need as many --spares, not {machine.settings.spare_count}")
-    try:
+    with machine.close_on_exit():
         await Agent(machine, plan).run()
-    except* HarnessError as errors:
-        raise HarnessError("; ".join(map(str, errors.exceptions))) from errors
-    finally:
-        for site in machine.sites:
-            site.send_signal(signal.SIGKILL)
-        machine.proxy.close()
-        machine.recorder.file.close()
 
 
 class Agent:

@@ -1,10 +1,12 @@
 """The peers of one machine, and what their clients have learned. Clients and faults share this state."""
 
 import asyncio
+import contextlib
 import json
 import re
+import signal
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -49,6 +51,19 @@ class Machine:
         # Limits the number of model-sized buffers.
         self.transfer_semaphore = asyncio.Semaphore(2 * job_count)
         self.initialize_ledger()
+
+    @contextlib.contextmanager
+    def close_on_exit(self) -> Iterator[None]:
+        """Kill the peers when the block ends, and join the messages of its tasks' `HarnessError`s into one."""
+        try:
+            yield
+        except* HarnessError as errors:
+            raise HarnessError("; ".join(map(str, errors.exceptions))) from errors
+        finally:
+            for site in self.sites:
+                site.send_signal(signal.SIGKILL)
+            self.proxy.close()
+            self.recorder.file.close()
 
     def initialize_ledger(self) -> None:
         self.workload = Workload(self.settings.seed, self.settings.parameter_count)

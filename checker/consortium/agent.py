@@ -34,15 +34,8 @@ _RETRY_SECONDS = 1.0
 
 async def run_consortium_agent(directory: Path, plan: Plan, peer_command: list[str] | None, job_count: int) -> None:
     machine = Machine(directory, directory, peer_command, job_count)
-    try:
+    with machine.close_on_exit():
         await ConsortiumAgent(machine, plan).run()
-    except* HarnessError as errors:
-        raise HarnessError("; ".join(map(str, errors.exceptions))) from errors
-    finally:
-        for site in machine.sites:
-            site.send_signal(signal.SIGKILL)
-        machine.proxy.close()
-        machine.recorder.file.close()
 
 
 class ConsortiumAgent:
