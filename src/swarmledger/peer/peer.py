@@ -1,13 +1,11 @@
 """Connects the protocol's replica with the network, the disk, the data path and the archive."""
 
 import contextlib
-import itertools
 import logging
 import math
 import sqlite3
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Mapping
 
-from swarmledger import tuning
 from swarmledger.archive.backfill import Backfill
 from swarmledger.archive.copy_survey import CopySurvey
 from swarmledger.archive.copy_verifier import CopyVerifier
@@ -21,34 +19,25 @@ from swarmledger.ledger.entry import Decision, Entry
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.secure_mode import is_secure_after
-from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE, StudyCode
-from swarmledger.ledger.signing import Key, Signer
+from swarmledger.ledger.settings import StudyCode
+from swarmledger.ledger.signing import Signer
 from swarmledger.ledger.state import create_initial_state
 from swarmledger.peer.commands import CommandSubmitter
 from swarmledger.peer.config import PeerConfig
 from swarmledger.peer.data_path import DataPath
 from swarmledger.peer.disk_watchdog import DiskWatchdog
+from swarmledger.peer.dispatch import ConsortiumHandler, RequestDispatcher
 from swarmledger.peer.driver import Driver
 from swarmledger.peer.entry_backfill import EntryBackfill
 from swarmledger.peer.gateway import Gateway
+from swarmledger.peer.link_maintenance import LinkMaintenance
 from swarmledger.peer.record_import import RecordImport
 from swarmledger.peer.site_commands import SiteCommands
 from swarmledger.peer.stepper import Stepper, StepResult
 from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.protocol.changes import select_changes
-from swarmledger.protocol.pings import LinkActivity
 from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.protocol.reports import DataProgress, DataStatus, ModelId, TrainerState
-from swarmledger.protocol.requests import (
-    ConsortiumRequest,
-    DeferralRequest,
-    FileCopiesRequest,
-    ForwardedRequest,
-    ModelCopiesRequest,
-    ModelSurveyRequest,
-    ReplicaRequest,
-    Request,
-)
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.replica import Replica
 from swarmledger.replica.voter import log_distrust
@@ -65,7 +54,7 @@ from swarmledger.transport.dialer import Dialer
 from swarmledger.transport.links import Links
 from swarmledger.transport.network import Network
 from swarmledger.transport.router import Router
-from swarmledger.transport.rpc import Rpc, RpcError
+from swarmledger.transport.rpc import Rpc
 
 logger = logging.getLogger(__name__)
 
@@ -113,7 +102,12 @@ class Peer:
         replica, detector = self.replica, self.replica.detector
         context = TaskContext(runtime, tasks, self.stepper.wake, lambda: detector.timeout_seconds)
 
-        gateway = Gateway(replica, context, self._serve_request, self.stepper.request_tick)
+        gateway = Gateway(
+            replica,
+            context,
+            lambda *arguments: self._dispatcher.dispatch_request(*arguments),
+            self.stepper.request_tick,
+        )
         self.links: Links = Links(signer.key, history.state.study_id, replica.process_id, gateway)
         # A route around a failed relay takes one tick to dial, and another to repeat the calls.
         self.links.on_change = lambda: self.stepper.request_tick(is_urgent=bool(detector.reported_keys))
@@ -198,11 +192,25 @@ class Peer:
         self.signer, self.consent = signer, UnmaskingConsent(history)
         self.trainer = TrainerTracker(signer.key, history, stored.database, context)
         self._maintained_round = history.state.round
-        self._maintained_at = -math.inf
-        self._stepped_at = math.inf
+        self._link_maintenance = LinkMaintenance(
+            signer.key,
+            history,
+            self.pending,
+            replica,
+            self.links,
+            self.dialer,
+            rpc,
+            self.data.health,
+            config,
+            context.get_time,
+        )
+        self.get_neighbors = self._link_maintenance.get_neighbors
         self.code_approvals: Mapping[StudyCode, str] = {}
         """The site's decisions, which the API reads from its files. They only appear in the status."""
-        self.serve_consortium: Callable[[Key, ConsortiumRequest], Awaitable[bytes]] | None = None
+        self.serve_consortium: ConsortiumHandler | None = None
+        self._dispatcher: RequestDispatcher = RequestDispatcher(
+            signer.key, self.driver, self.data, self.copy_survey, self.list_deferred_ids, lambda: self.serve_consortium
+        )
 
     @property
     def now(self) -> float:
@@ -231,45 +239,6 @@ class Peer:
             for component in (self.network, self.dialer, self.links, self.data):
                 component.close()
             await self.tasks.cancel_all()
-
-    def get_neighbors(self) -> tuple[Key, ...]:
-        """Return the peers to stay connected to: this peer's group and its column.
-
-        Nobody dials a non-member or an outbound-only site, so these also dial a few shared relays. So does a member
-        that would otherwise depend on one neighbor.
-        """
-        key, members = self.key, self.history.state.members
-        keys = members.get_group(members.get_group_index(key)) + (members.get_column(key) if key in members else ())
-        if self.config.address is None or key not in members or len(set(keys)) < 3:
-            keys += self._list_shared_relays()
-        return keys
-
-    def _list_shared_relays(self) -> tuple[Key, ...]:
-        """Return the first members with an address. One that cannot be dialed or may not relay does not count.
-
-        A stalled disk suffices, because other sites may suspect that member, and all must choose the same relays.
-        """
-        keys, usable_count, get_address = list[Key](), 0, self.pending.get_address
-        detector = self.replica.detector
-        for key in itertools.islice(filter(get_address, self.history.state.members.keys), DEFAULT_MAX_GROUP_SIZE):
-            dial = self.dialer.states.get(get_address(key) or "")
-            keys.append(key)
-            is_stalled = key in detector.observations and detector.observations[key].status.is_disk_stalled
-            if not is_stalled and key not in detector.suspected_keys and not self._is_relaying_refused(key):
-                usable_count += key in self.links.by_key or dial is None or dial.error is None
-            if usable_count == tuning.SHARED_RELAY_COUNT:
-                break
-        return tuple(keys)
-
-    def _is_relaying_refused(self, key: Key) -> bool:
-        """Return whether the link to `key` is older than a failure timeout, and `key` sends this site no heartbeats.
-
-        That member may be unable to store this site's admission.
-        """
-        link = self.links.by_key.get(key)
-        if link is None or key in self.replica.detector.observations:
-            return False
-        return self.now - link.opened_at > self.replica.detector.timeout_seconds
 
     def _create_environment(self) -> Environment:
         return Environment(
@@ -309,14 +278,14 @@ class Peer:
         `lag_seconds` is None unless the step is a tick.
         """
         replica, quorum = self.replica, self.replica.quorum
-        self._discard_links_after_pause()
+        self._link_maintenance.discard_links_after_pause()
         if replica.idleness.is_enabled or replica.idleness.is_idle:
             replica.update_idleness(self._has_work(), self.now)
         if lag_seconds is not None:
             replica.detector.update_timeouts(self.history.state, self.links.round_trip_seconds, lag_seconds, self.now)
             if (deadline := self._postpone_tick()) > self.now:
                 return self._finish_step(deadline)
-            self._maintain_links()
+            self._link_maintenance.maintain_links()
             self._check_disk()
         self.data.files.advance(self.pending.proposals, is_current=quorum.is_current)
         replica.advance(self.now)
@@ -356,24 +325,15 @@ class Peer:
         may_train = self.replica.is_participant(self.key) and not self.is_evaluator
         return may_train and (is_secure or any(is_secure_after(item, False) for item in changes))
 
-    def _discard_links_after_pause(self) -> None:
-        """The heartbeats that the sockets buffered during a long pause do not show who is reachable now.
-
-        The gap is measured between steps, because a pause inside a step makes no tick late.
-        """
-        previous_step_at, self._stepped_at = self._stepped_at, self.now
-        if self._stepped_at - previous_step_at > tuning.STALL_TIMEOUTS * self.replica.detector.timeout_seconds:
-            self.links.close()
-            self.replica.detector.expire_peers()
-
     def _postpone_tick(self) -> float:
         """Return the deadline of a tick that only has to send a heartbeat, or -inf if it must do all of its work.
 
         The work without a deadline is still done twice per failure timeout.
         """
         now, timeout_seconds = self.now, self.replica.detector.timeout_seconds
-        is_unchanged = self.stepper.changed_at + RETRY_SECONDS < self._maintained_at
-        if is_unchanged and now < self._maintained_at + timeout_seconds / 2 and self.replica.is_only_heartbeat_due(now):
+        maintained_at = self._link_maintenance.maintained_at
+        is_unchanged = self.stepper.changed_at + RETRY_SECONDS < maintained_at
+        if is_unchanged and now < maintained_at + timeout_seconds / 2 and self.replica.is_only_heartbeat_due(now):
             self.links.postpone_check(self.replica.idleness.get_link_timeout_seconds(now))
             return self._compute_deadline()
         return -math.inf
@@ -401,32 +361,6 @@ class Peer:
             self._disk_watchdog.get_deadline(),
             -math.inf if self._is_downloading or not self.maintenance.can_store_model else math.inf,
         )
-
-    def _maintain_links(self) -> None:
-        links, detector, quorum = self.links, self.replica.detector, self.replica.quorum
-        self._maintained_at = self.now
-        links.check_links(self.replica.idleness.get_link_timeout_seconds(self.now))
-        links.announce_neighbors()
-        self.rpc.check_calls(detector.timeout_seconds)
-        activities = {
-            key: LinkActivity(
-                link.connection.last_received_at,
-                link.connection.is_receiving_frame,
-                link.neighbors,
-                link.round_trips,
-                link.connection.is_loopback,
-            )
-            for key, link in links.by_key.items()
-        }
-        self.replica.handle_tick(activities, self.now)
-        for key in detector.pings.due_keys:
-            links.send_ping(links.by_key[key])
-        # Several slow links have their cause at this peer, and other relays would not help.
-        slow_keys = self.data.health.list_slow_keys()
-        delayed_keys = detector.delayed_keys.union(slow_keys if len(slow_keys) == 1 else ())
-        links.set_late_keys(detector.suspected_keys, detector.unreachable_keys, delayed_keys)
-        seeds = () if quorum.has_quorum and quorum.is_recovered else self.config.seeds
-        self.dialer.maintain_links(self.get_neighbors(), seeds, detector.timeout_seconds / 2)
 
     def _check_disk(self) -> None:
         is_writing_model = self.data.is_busy or self.data.catch_up.is_progressing
@@ -518,29 +452,6 @@ class Peer:
         """With several groups, only the leader gets enough heartbeats for a correct result."""
         statuses = {key: observation.status for key, observation in self.replica.detector.online.items()}
         return list(select_changes(self.history, self.pending, statuses).deferral_reasons)
-
-    async def _serve_request(self, source: Key, request: Request) -> object:
-        if isinstance(request, ReplicaRequest):
-            return await self.driver.serve_request(source, request)
-        match request:
-            case DeferralRequest():
-                return self.list_deferred_ids()
-            case _ if isinstance(request, ConsortiumRequest):
-                if self.serve_consortium is None:
-                    raise RpcError("this peer runs no consortium")
-                return await self.serve_consortium(source, request)
-            case FileCopiesRequest():
-                return self.data.files.count_copies(request.file_id)
-            case ModelCopiesRequest():
-                return await self.copy_survey.serve_copies(request)
-            case ModelSurveyRequest():
-                return await self.copy_survey.serve_survey(source, request)
-            case ForwardedRequest() if request.destination != self.key:
-                return await self.data.client.forward_request(request)
-            case ForwardedRequest():
-                return await self.data.serve_request(request.caller, request.request)
-            case _:
-                return await self.data.serve_request(source, request)
 
     def _handle_commit(self, entry: Entry, dropped: list[tuple[int, bytes]]) -> None:
         """The store goes first, because the next round's session starts from its newest model."""
