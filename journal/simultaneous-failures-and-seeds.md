@@ -15,3 +15,9 @@ All 12 cases of the file later ran with seeds 1 to 20. Eight of the 240 runs fai
 A later change of the frames' order made seed 0 fail three cases: 10 of 31 members had neither the predicted nor the sealed list when the leader lost power, and the commit took 4.85 s. With `close_early`, a member now also counts the round as closing once its whole group has announced. All 12 cases pass with seed 0. With seeds 1 to 12, the two cases with six power losses fail 1 of 24 runs, against 13 of 60 before.
 
 Before that change, with the checks of the merge and the timer for overdue rounds, the two cases with six power losses passed with seeds 1 to 10.
+
+## What remains
+
+On the release candidate of 0.5.0, the two cases with six power losses fail 2 of 24 runs with seeds 1 to 12. Both lose the leader, and commit after 4.10 and 4.15 s instead of 3.75. In the one that was traced, the successor knew five failures when it sealed, and the sixth 1.5 s later, which is the time of one unanswered ping. So probably one member of that group started its pings only with the successor's directive.
+
+Pinging whenever another member is reported silent should save about half a second. It was not tried: it would add pings to every round of a study with an offline member, and the delay is within the promise.

@@ -28,6 +28,7 @@ def start_fake_peer(tmp_path):
 
 @pytest.fixture
 def serialize_model(tmp_path):
+    pytest.importorskip("torch")
     from swarmledger.torch import save_model
 
     def serialize(model, local_tensors=()):
