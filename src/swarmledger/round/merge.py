@@ -203,12 +203,14 @@ class Merge:
                 for index, chunk in results.items()
             }
 
+        def store_results(results: Mapping[int, ComputedChunk[Buffer]]) -> None:
+            output.store_chunks({index: result.chunk for index, result in results.items()})
+
         def compute_and_store(batch: list[int]) -> None:
             loaded = LoadedChunks(inputs, batch)
             compute_loaded = functools.partial(compute_batch, batch, loaded)
             last_index = max(indices[-1:], default=0)
-            results = check.compute_chunks(base, batch, compute_loaded, last_index, loaded.verify_buffers)
-            output.store_chunks({index: result.chunk for index, result in results.items()})
+            check.compute_and_store(base, batch, compute_loaded, last_index, store_results, loaded.verify_buffers)
 
         def compute_batches(job_indices: list[int], batch_count: int) -> None:
             for start in range(0, len(job_indices), batch_count):

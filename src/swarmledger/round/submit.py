@@ -138,9 +138,11 @@ class Submission(abc.ABC):
         restored = self._restore_untrained_tensors(chunks, base)
         if self._is_private:
             check_unnoised_tensors(self._layout, chunks | restored, base.read_chunk_set)
-        results = self._compute_checked_chunks(chunks | restored, base)
+        self._store_checked_chunks(chunks | restored, base)
         if restored != self._restore_untrained_tensors(chunks, base):
             raise ChangedBlockError(f"one of the chunks {sorted(restored)} changed during its encoding")
+
+    def _store_results(self, results: SubmittedChunks) -> None:
         figures = {index: result.details for index, result in results.items()}
         self._index_digests.update({index: item.index_digest for index, item in figures.items() if item.index_digest})
         matrix_distances = [item.squared_matrix_distance for item in figures.values()]
@@ -150,7 +152,7 @@ class Submission(abc.ABC):
             self._squared_matrix_distance += sum(matrix_distances)
         distance = math.sqrt(self._squared_matrix_distance)
         self.chunks.store_chunks(
-            {index: result.chunk._replace(matrix_distance=distance) for index, result in results.items()}
+            {index: EncodedChunk(*result.chunk[:3], distance) for index, result in results.items()}
         )
         self._digests.update({index: result.chunk.digest for index, result in results.items()})
 
@@ -162,8 +164,8 @@ class Submission(abc.ABC):
         return {index: chunk for index, chunk in restored.items() if chunk is not chunks[index]}
 
     @abc.abstractmethod
-    def _compute_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> SubmittedChunks:
-        """Validate `chunks`, and return what to store of each, after it has passed `_check`."""
+    def _store_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> None:
+        """Validate `chunks`, and call `_store_results`. Raise an error unless the results pass `_check`."""
 
     def _compute_figures(self, index: int, chunk: Buffer, base: Buffer, squared_distance: float) -> ChunkFigures:
         values = base_values = b""
@@ -218,7 +220,7 @@ class PlainSubmission(Submission):
             self.min_matrix_distance = self.chunks.matrix_distance
             self._on_change()
 
-    def _compute_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> SubmittedChunks:
+    def _store_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> None:
         def encode_chunks(bases: Mapping[int, Buffer]) -> SubmittedChunks:
             selected = {index: chunks[index] for index in bases}
             encoded = self._codec.encode_chunks(selected, bases, self.sample_count, self._member_name)
@@ -230,7 +232,7 @@ class PlainSubmission(Submission):
                 for (index, (data, square)), digest in zip(encoded.items(), digests, strict=True)
             }
 
-        return self._check.compute_chunks(base, chunks, encode_chunks, self._layout.chunk_count - 1)
+        self._check.compute_and_store(base, chunks, encode_chunks, self._layout.chunk_count - 1, self._store_results)
 
 
 def hash_digests(digests: Mapping[int, bytes]) -> bytes:

@@ -10,6 +10,9 @@ No result leaves a stage unless all of this holds:
 | With the last chunk, the study's cases of the self-test pass. | A fault that NumPy shares, as a wrong CPU's is |
 
 A run computes its own digest, so the receiver detects any later change of the result.
+
+A large model's sample is *deferred*: it follows the storing of its batch, and only the end of the stage depends on it.
+It takes a hundred times as long as a batch's kernels, and the model's SHA-256 cannot pass a missing chunk.
 """
 
 import functools
@@ -33,6 +36,8 @@ _MAX_ATTEMPT_COUNT = 3
 SAMPLE_INTERVAL = 256
 # They also hold the GIL, for 20 to 150 ms per chunk of a large model, whose sample therefore does not grow.
 _MAX_MODEL_SAMPLE_COUNT = 2
+# A shorter stage would mostly end before its deferred samples, and repeat them.
+_MIN_DEFERRING_CHUNK_COUNT = 1024
 
 
 class ComputedChunk(NamedTuple, Generic[DetailsT]):
@@ -59,6 +64,9 @@ class StageCheck:
         self._chunk_numbers = itertools.count()
         self._first_indices: dict[object, int] = {}
         """The sampled chunk of each kind. The stage cannot end without it, so concurrent jobs sample no other."""
+        self._deferred_samples: set[Callable[[], None]] = set()
+        """Those that have not passed yet."""
+        self._is_ending = False
 
     def compute_chunks(
         self,
@@ -73,8 +81,70 @@ class StageCheck:
         The stage's `last_index` is sampled too, which detects a fault that began after its first chunk.
         `verify_inputs` raises an error for changed buffers, or replaces them and returns their number.
         """
-        kinds = _list_chunk_kinds(base.content.layout)
-        sample = self._select_sample({index: kinds[index] for index in indices}, base, last_index)
+        sample = self._select_sample(indices, base, last_index)
+        results = self._compute_until_verified(base, indices, compute, sample, verify_inputs)
+        if last_index in indices:
+            self._verify_stage()
+        return results
+
+    def compute_and_store(
+        self,
+        base: StoredModel,
+        indices: Collection[int],
+        compute: ComputeChunks[DetailsT],
+        last_index: int,
+        store: Callable[[dict[int, ComputedChunk[DetailsT]]], None],
+        verify_inputs: Callable[[], int | None] = lambda: None,
+    ) -> None:
+        """Pass the results of `compute_chunks` to `store`, which must not change them. An error may follow `store`.
+
+        An encoding ends when all its jobs have returned. A merge ends when `last_index` is stored, so that batch first
+        repeats the unfinished samples: a job cannot wait for another.
+        """
+        is_large = base.content.layout.chunk_count >= _MIN_DEFERRING_CHUNK_COUNT
+        if not is_large or self._samples_all_chunks or (self._is_merge and last_index in indices):
+            return store(self.compute_chunks(base, indices, compute, last_index, verify_inputs))
+        sample = self._select_sample(indices, base, last_index)
+        results = self._compute_until_verified(base, indices, compute, set(), verify_inputs)
+        if not sample:
+            return store(results)
+
+        def verify_sample() -> None:
+            expected = self._compute_until_verified(base, sample, compute, sample, verify_inputs)
+            if _describe_outcome(results, sample) != _describe_outcome(expected, sample):
+                raise self._health.record_fault(f"a stored result of the chunks {sorted(sample)} is wrong")
+
+        self._deferred_samples.add(verify_sample)
+        # `_verify_stage` sets this flag before it reads the set, so at least one of the two jobs runs the sample.
+        is_deferred = not self._is_ending
+        if is_deferred:
+            store(results)
+        verify_sample()
+        self._deferred_samples.discard(verify_sample)
+        if not is_deferred:
+            store(results)
+        if last_index in indices:
+            self._verify_stage()
+
+    @property
+    def _samples_all_chunks(self) -> bool:
+        return self._is_exhaustive or self._health.is_faulty
+
+    def _verify_stage(self) -> None:
+        if self._is_merge:
+            self._is_ending = True
+            for verify_sample in self._deferred_samples.copy():
+                verify_sample()
+        self._health.verify_study_kernels(is_merge_tested=self._is_merge)
+
+    def _compute_until_verified(
+        self,
+        base: StoredModel,
+        indices: Collection[int],
+        compute: ComputeChunks[DetailsT],
+        sample: set[int],
+        verify_inputs: Callable[[], int | None],
+    ) -> dict[int, ComputedChunk[DetailsT]]:
         for _ in range(_MAX_ATTEMPT_COUNT):
             bases = dict(zip(sorted(indices), base.read_unverified_chunks(sorted(indices)), strict=True))
             first, second = _run_computation(compute, bases), _run_computation(compute, bases)
@@ -94,16 +164,16 @@ class StageCheck:
             elif isinstance(first, Exception):
                 raise first
             else:
-                if last_index in indices:
-                    self._health.verify_study_kernels(is_merge_tested=self._is_merge)
                 return first
             self._health.record_mismatch(cause)
             sample = set(indices)
         raise self._health.record_fault(cause)
 
-    def _select_sample(self, kinds: Mapping[int, object], base: StoredModel, last_index: int) -> set[int]:
-        if self._is_exhaustive or self._health.is_faulty:
-            return set(kinds)
+    def _select_sample(self, indices: Collection[int], base: StoredModel, last_index: int) -> set[int]:
+        if self._samples_all_chunks:
+            return set(indices)
+        all_kinds = _list_chunk_kinds(base.content.layout)
+        kinds = {index: all_kinds[index] for index in indices}
         interval = max(SAMPLE_INTERVAL, base.content.layout.chunk_count // _MAX_MODEL_SAMPLE_COUNT)
         offset = int.from_bytes(base.model_hash[:2], "little")
         sample = {index for index in kinds if (next(self._chunk_numbers) + offset) % interval == 0}

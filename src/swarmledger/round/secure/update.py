@@ -180,7 +180,7 @@ class StagedSubmission(Submission):
         bases = base.read_chunk_set(indices)
         return run_batch({i: delta.create_decoding_steps(self._layout, i, stored[i], bases[i]) for i in indices})
 
-    def _compute_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> SubmittedChunks:
+    def _store_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> None:
         deltas: dict[int, Buffer] = {}
         encoding = "lossless" if is_staged_as_delta(self._layout) else ""
 
@@ -195,10 +195,11 @@ class StagedSubmission(Submission):
         self._measurements.update({index: item.measurement for index, item in results.items()})
         digests = iter(hash_chunks([chunks[index] for index, item in results.items() if not item.digest]))
         staged = deltas or chunks
-        return {
+        checked: SubmittedChunks = {
             index: ComputedChunk(EncodedChunk(staged[index], item.digest or next(digests), encoding), item.figures)
             for index, item in results.items()
         }
+        self._store_results(checked)
 
     def _measure_chunks(
         self,
