@@ -8,6 +8,7 @@ import pytest
 
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge import native
+from swarmledger.merge.checksums import compute_checksums
 from swarmledger.merge.manifest import hash_chunk, hash_chunks
 from swarmledger.merge.ring.lanes import LANE_BYTES
 from swarmledger.round.secure.masks import apply_masks
@@ -29,7 +30,8 @@ def test_checksum_is_the_xor_of_all_bytes():
         assert native.batch.xor_buffers(buffers) == functools.reduce(operator.xor, b"".join(buffers))
     for size in (0, 1, 100, 2**17, 2**18 + 77):
         data = generator.randbytes(size)
-        assert native.batch.copy_and_xor(data) == (data, functools.reduce(operator.xor, data, 0))
+        expected = data, functools.reduce(operator.xor, data, 0), *compute_checksums([data])
+        assert native.batch.copy_and_sum(data) == expected
 
 
 @pytest.mark.parametrize("target_size", [5, 2**20])

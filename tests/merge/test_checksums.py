@@ -3,7 +3,7 @@ import random
 import numpy as np
 import pytest
 
-from swarmledger.merge import checksums, native
+from swarmledger.merge import native
 from swarmledger.merge.checksums import ChunkVerifier, compute_checksums
 from swarmledger.merge.manifest import hash_chunks
 
@@ -41,5 +41,5 @@ def test_verifier_finds_a_wrong_chunk_before_and_after_it_has_seen_the_right_one
         assert verifier.find_wrong_chunk(chunks[::-1], digests) == 0
         assert verifier.find_wrong_chunk(chunks, digests) is None
     if is_native:
-        monkeypatch.setattr(checksums, "hash_chunks", None)
+        monkeypatch.setattr(verifier, "find_wrong_received_chunk", None)
         assert verifier.find_wrong_chunk(chunks, digests) is None

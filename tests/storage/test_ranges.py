@@ -25,7 +25,7 @@ def test_ranges_are_written_in_order_and_reads_stop_at_the_end(disk):
 def test_digests_cover_the_bytes_that_were_read(disk):
     file = disk.open_file("scratch/file", create=True)
     file.write(0, b"abcdefgh")
-    buffers, digests, blocks = read_ranges(file, [(5, 3), (0, 2)], with_digests=True)
+    buffers, digests, blocks, _ = read_ranges(file, [(5, 3), (0, 2)], with_digests=True)
     assert (buffers, digests, b"".join(blocks)) == ([b"fgh", b"ab"], [hash_chunk(b"fgh"), hash_chunk(b"ab")], b"fghab")
     assert read_ranges(file, [(6, 3), (9, 1)], with_digests=True).digests == [hash_chunk(b"gh"), hash_chunk(b"")]
 

@@ -34,6 +34,8 @@ _MAX_CHANNEL_COUNT = 8
 _MIN_SLOT_BYTES = 1024 * 1024
 # A Python that was built against glibc 2.17, as conda-forge's is, lacks `os.memfd_create` and these constants.
 _LIBC = ctypes.CDLL(None, use_errno=True)
+# Its calls keep the GIL. Taking that back costs a busy peer 2 ms, and a message that need not wait takes microseconds.
+_LIBC_WITH_GIL = ctypes.PyDLL(None)
 _MFD_CLOEXEC = 1
 _MFD_ALLOW_SEALING = 2
 _F_ADD_SEALS = 1033
@@ -79,7 +81,7 @@ class Channel:
     def receive_block(self, offset: int, max_byte_count: int) -> tuple[memoryview, bytes]:
         """Wait in a thread for the trainer's block at `offset`. Return its shared memory and its stated checksum."""
         with contextlib.suppress(OSError, struct.error):
-            message = self._stream.recv(channels.BLOCK_MESSAGE.size + 1)
+            message = self._receive_message(channels.BLOCK_MESSAGE.size + 1)
             sent_offset, byte_count, checksum = channels.BLOCK_MESSAGE.unpack(message)
             if sent_offset == offset and 0 < byte_count <= min(self.slot_bytes, max_byte_count):
                 block = self._ring[self._slot_index * self.slot_bytes :][:byte_count]
@@ -89,8 +91,13 @@ class Channel:
 
     def release_slot(self) -> None:
         """Let the trainer overwrite the oldest block. If it has disconnected, the next `receive_block` fails."""
-        with contextlib.suppress(OSError):
-            self._stream.send(channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT)
+        message, flags = channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
+        _LIBC_WITH_GIL.send(self._stream.fileno(), message, ctypes.c_size_t(len(message)), flags)
+
+    def _receive_message(self, max_byte_count: int) -> bytes:
+        buffer, size = ctypes.create_string_buffer(max_byte_count), ctypes.c_size_t(max_byte_count)
+        byte_count: int = _LIBC_WITH_GIL.recv(self._stream.fileno(), buffer, size, socket.MSG_DONTWAIT)
+        return buffer.raw[:byte_count] if byte_count >= 0 else self._stream.recv(max_byte_count)
 
     def _send_descriptor(self, descriptor: int) -> None:
         rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", descriptor)

@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from swarmledger import tuning
 from swarmledger.api.handover import Channel
 from swarmledger.errors import RequestError
-from swarmledger.merge.checksums import compute_checksums
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.blocks import Block, BlockSource, Jobs, copy_block
 
@@ -25,14 +24,11 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
         self._channel = channel
         self._byte_count = byte_count
         self._offset = 0
-        self._checksums: dict[int, bytes] = {}
-        """The trainer's checksum of each unverified block, by the `id` of its buffer."""
 
     async def __anext__(self) -> Buffer:
         block, _ = await asyncio.to_thread(self.take_block)
         if not block:
             raise StopAsyncIteration
-        await asyncio.to_thread(self.verify_block, block)
         return block[0]
 
     async def iterate_jobs(self, process_block: Callable[[], bool]) -> Jobs:
@@ -53,17 +49,12 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
         if self._offset == self._byte_count:
             return [], 0
         shared_data, stated_checksum = self._channel.receive_block(self._offset, self._byte_count - self._offset)
-        data, checksum = copy_block(shared_data)
-        self._checksums[id(data)] = stated_checksum
-        self._offset += len(data)
-        return [data], checksum
-
-    def verify_block(self, block: Block) -> None:
-        """The slot is released here, outside the pipeline's lock. All earlier ones have been copied too."""
-        for _ in block:
-            self._channel.release_slot()
-        if compute_checksums(block) != [self._checksums.pop(id(data)) for data in block]:
+        data, pipeline_checksum, checksum = copy_block(shared_data)
+        self._channel.release_slot()
+        if checksum != stated_checksum:
             raise RequestError("upload_interrupted", "the update in shared memory has a bad block")
+        self._offset += len(data)
+        return [data], pipeline_checksum
 
     def interrupt_jobs(self) -> None:
         self._channel.disconnect()

@@ -18,7 +18,7 @@ from typing import Protocol
 from swarmledger.client.threads import count_usable_cores, run_in_threads
 from swarmledger.merge import native
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunk, split_digests
+from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunk
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, SchemaError, parse_header, parse_header_length
 
 _STREAM_BLOCK_BYTES = 2 * 1024 * 1024
@@ -87,8 +87,8 @@ class FileReader:
         chunk_size = self.layout.chunk_size
         ranges = tuple(zip(chunks, itertools.count(len(self.layout.header) + data_offset, chunk_size)))
         if native.HAS_BATCH_DIGESTS:
-            sizes, joined_digests = native.batch.read_and_hash(self._descriptor, ranges)
-            results = list(zip(sizes, split_digests(joined_digests), strict=True))
+            sizes, _, digests = native.batch.read_ranges(self._descriptor, ranges, False, True)
+            results = list(zip(sizes, digests, strict=True))
         else:
             results = [(os.preadv(self._descriptor, [chunk], offset), hash_chunk(chunk)) for chunk, offset in ranges]
         for index, (chunk, (size, digest)) in enumerate(zip(chunks, results, strict=True), data_offset // chunk_size):

@@ -19,7 +19,9 @@ _LANE_FACTORS = np.array([pow(0x9E3779B97F4A7C15, power, 2**64) for power in ran
 
 def compute_checksums(buffers: Sequence[Buffer]) -> list[bytes]:
     """Return 32 bytes for each buffer. One native call releases the GIL once."""
-    return native.batch.sum_buffers(tuple(buffers)) if native.HAS_BATCH_IO else [*map(_compute_checksum, buffers)]
+    if native.HAS_BATCH_IO:
+        return native.batch.scan_buffers(tuple(buffers), True, False)[1]
+    return [*map(_compute_checksum, buffers)]
 
 
 def _compute_checksum(data: Buffer) -> bytes:
@@ -39,17 +41,26 @@ class ChunkVerifier:
         self._checksums: dict[bytes, bytes] = {}
 
     def find_wrong_chunk(
-        self, chunks: Sequence[Buffer], digests: Sequence[bytes], *, is_received: bool = False
+        self, chunks: Sequence[Buffer], digests: Sequence[bytes], checksums: Sequence[bytes] = ()
     ) -> int | None:
-        """Return the position of the first chunk that does not have its digest. Received ones are always hashed.
-
-        The checksums come first, so that a buffer which changes meanwhile leaves no checksum of wrong bytes.
-        """
+        """Return the position of the first chunk that does not have its digest. `checksums` are those of `chunks`."""
         # NumPy's checksum takes longer than a digest.
-        checksums = compute_checksums(chunks) if native.HAS_BATCH_IO else []
-        if not is_received and checksums == [*map(self._checksums.get, digests)]:
-            return None
-        for position, (digest, expected_digest) in enumerate(zip(hash_chunks(chunks), digests, strict=True)):
+        if native.HAS_BATCH_IO and None not in (expected := [*map(self._checksums.get, digests)]):
+            if (checksums or compute_checksums(chunks)) == expected:
+                return None
+        return self.find_wrong_received_chunk(chunks, digests)
+
+    def find_wrong_received_chunk(self, chunks: Sequence[Buffer], digests: Sequence[bytes]) -> int | None:
+        """Like `find_wrong_chunk`, but it hashes every chunk.
+
+        A checksum precedes its digest, so that a buffer which changes meanwhile leaves no checksum of wrong bytes.
+        """
+        if native.HAS_BATCH_DIGESTS:
+            _, checksums, actual_digests = native.batch.scan_buffers(tuple(chunks), True, True)
+        else:
+            checksums = compute_checksums(chunks) if native.HAS_BATCH_IO else []
+            actual_digests = hash_chunks(chunks)
+        for position, (digest, expected_digest) in enumerate(zip(actual_digests, digests, strict=True)):
             if digest != expected_digest:
                 return position
         self._checksums.update(zip(digests, checksums, strict=False))

@@ -19,7 +19,7 @@ def hash_chunks(chunks: Sequence[Buffer]) -> list[bytes]:
     """Return the `hash_chunk` of each. One native call releases the GIL once, instead of once for each chunk."""
     if not (chunks and native.HAS_BATCH_DIGESTS):
         return [hash_chunk(data) for data in chunks]
-    return split_digests(native.batch.hash_buffers(tuple(chunks))[1])
+    return native.batch.scan_buffers(tuple(chunks), False, True)[2]
 
 
 def split_digests(digests: bytes) -> list[bytes]:

@@ -17,7 +17,7 @@ if HAS_BATCH_IO:
     from swarmledger.merge import _batch as batch
 
 # The digests of `batch` need AVX2, and its keystreams also AES-NI.
-HAS_BATCH_DIGESTS = HAS_BATCH_IO and hasattr(batch, "hash_buffers")
+HAS_BATCH_DIGESTS = HAS_BATCH_IO and bool(batch.HAS_DIGESTS)
 HAS_BATCH_KERNELS = HAS_BATCH_IO and hasattr(batch, "add_keystreams")
 
 __all__ = [

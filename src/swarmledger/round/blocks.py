@@ -1,7 +1,7 @@
 """The pipeline that takes an update's bytes through worker threads, from an HTTP body or from shared memory.
 
-A job takes the next block and splits it into chunks, which is the only step under a lock. It then verifies and encodes
-them, and hashes the queued blocks unless another thread is doing so. The lock and the SHA-256 are sequential, so each
+A job takes the next block and splits it into chunks, which is the only step under a lock. It then encodes them,
+and hashes the queued blocks unless another thread is doing so. The lock and the SHA-256 are sequential, so each
 release of the GIL in them costs the whole update a wait for the GIL.
 
 A block's checksum is taken when the block is, and compared after its encoding and after its hash. So the encoded values
@@ -23,6 +23,7 @@ import numpy as np
 
 from swarmledger.errors import TransientError
 from swarmledger.merge import native
+from swarmledger.merge.checksums import compute_checksums
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import Buffer
 from swarmledger.runtime.pipeline import MAX_JOB_COUNT, OrderedConsumer
@@ -55,10 +56,6 @@ class BlockSource(abc.ABC):
         """Return the next block, which is empty after the last one, and its checksum. One job at a time calls this."""
 
     @abc.abstractmethod
-    def verify_block(self, block: Block) -> None:
-        """Raise an error if a block of `take_block` is not what the trainer sent. Several jobs call this at once."""
-
-    @abc.abstractmethod
     def interrupt_jobs(self) -> None:
         """Wake a job that waits in `take_block`. Any thread may call this."""
 
@@ -81,9 +78,6 @@ class StreamSource(BlockSource):
     def take_block(self) -> tuple[Block, int]:
         block = self._blocks.popleft()
         return block, _compute_checksum(block)
-
-    def verify_block(self, block: Block) -> None:
-        """An HTTP body has no digests."""
 
     def interrupt_jobs(self) -> None:
         """No job waits."""
@@ -141,8 +135,7 @@ class BlockPipeline:
     def _process_block(self, report_progress: Callable[[], object]) -> bool:
         try:
             if (split := self._split_next_block()) is not None:
-                block, chunks, checksum = split
-                self._source.verify_block(block)
+                chunks, checksum = split
                 try:
                     self._encode_chunks(chunks)
                 finally:
@@ -170,8 +163,8 @@ class BlockPipeline:
         self._errors.append(error)
         self._source.interrupt_jobs()
 
-    def _split_next_block(self) -> tuple[Block, dict[int, Buffer], int] | None:
-        """Return the block of the source, the chunks that it completes, and their checksum."""
+    def _split_next_block(self) -> tuple[dict[int, Buffer], int] | None:
+        """Return the chunks that the next block completes, and their checksum."""
         with self._lock:
             if self._errors:
                 return None
@@ -191,7 +184,7 @@ class BlockPipeline:
             self._buffered_checksum ^= checksum ^ chunk_checksum
             if self._splitter.is_complete and self._buffered_checksum:
                 raise ChangedBlockError(f"the chunks that span blocks differ by the checksum {self._buffered_checksum}")
-            return source_block, chunks, chunk_checksum
+            return chunks, chunk_checksum
 
 
 def _compute_checksum(buffers: Iterable[Buffer]) -> int:
@@ -202,11 +195,11 @@ def _compute_checksum(buffers: Iterable[Buffer]) -> int:
     return functools.reduce(operator.xor, checksums, 0)
 
 
-def copy_block(data: Buffer) -> tuple[Buffer, int]:
-    """Return a copy of `data` and its checksum."""
+def copy_block(data: Buffer) -> tuple[Buffer, int, bytes]:
+    """Return a copy of `data`, its checksum for the pipeline, and its result of `compute_checksums`."""
     if native.HAS_BATCH_IO:
-        return native.batch.copy_and_xor(data)
-    return (copy := bytearray(data)), _compute_checksum([copy])
+        return native.batch.copy_and_sum(data)
+    return (copy := bytearray(data)), _compute_checksum([copy]), compute_checksums([copy])[0]
 
 
 def _verify_checksum(buffers: Iterable[Buffer], expected_checksum: int) -> None:

@@ -83,8 +83,11 @@ class ChunkFile:
     def write_chunk(self, index: int, data: Buffer) -> None:
         self.file.write(self._get_file_range(index)[0], data)
 
-    def read_chunk_list(self, indices: Iterable[int], *, with_digests: bool = False) -> ReadRanges:
-        return read_ranges(self.file, [*map(self._get_file_range, indices)], with_digests=with_digests)
+    def read_chunk_list(
+        self, indices: Iterable[int], *, with_digests: bool = False, with_checksums: bool = False
+    ) -> ReadRanges:
+        ranges = [*map(self._get_file_range, indices)]
+        return read_ranges(self.file, ranges, with_digests=with_digests, with_checksums=with_checksums)
 
     def write_chunks(self, chunks: Mapping[int, Buffer]) -> None:
         write_ranges(self.file, [(self._get_file_range(index)[0], data) for index, data in chunks.items()])
@@ -107,7 +110,7 @@ class ChunkFile:
         After a failed fsync, Linux serves the lost pages from its cache but considers them clean.
         """
         try:
-            chunks, digests, _ = self.read_chunk_list(indices, with_digests=True)
+            chunks, digests, *_ = self.read_chunk_list(indices, with_digests=True)
         except OSError:
             parts = [range(index, index + 1) for index in indices] if len(indices) > 1 else []
             return {
@@ -151,8 +154,9 @@ class StoredModel(NamedTuple):
         """Return chunks of the right sizes for a caller that verifies its result, or raise CorruptModelError."""
         with _detect_unreadable_file(self.model_hash):
             chunks = self.content.read_chunk_list(indices).buffers
+        layout = self.content.layout
         for index, chunk in zip(indices, chunks, strict=True):
-            if len(chunk) != self.content.layout.get_chunk_range(index)[1]:
+            if len(chunk) != layout.chunk_size and len(chunk) != layout.get_chunk_range(index)[1]:
                 raise CorruptModelError(self.model_hash, f"the file ends before the end of chunk {index}")
         return chunks
 
@@ -165,7 +169,7 @@ class StoredModel(NamedTuple):
         """Return verified chunks by their index, or raise CorruptModelError."""
         sorted_indices = sorted(set(indices))
         with _detect_unreadable_file(self.model_hash):
-            chunks, digests, _ = self.content.read_chunk_list(sorted_indices, with_digests=True)
+            chunks, digests, *_ = self.content.read_chunk_list(sorted_indices, with_digests=True)
         for index, digest in zip(sorted_indices, digests, strict=True):
             if digest != get_digest(self.manifest, index):
                 raise CorruptModelError(self.model_hash, f"wrong bytes near chunk {index}")

@@ -6,9 +6,10 @@ import sys
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from swarmledger import tuning
 from swarmledger.merge import native
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import hash_chunks, split_digests
+from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import File, LocalFile
 from swarmledger.tuning import LARGE_MODEL_BATCH_COUNT, MAX_BATCH_BYTES, WORK_BATCH_BYTES
@@ -18,11 +19,15 @@ _MIN_BATCH_COUNT = 32
 
 
 class ReadRanges(NamedTuple):
-    """`blocks` has the bytes of `buffers` in fewer parts, unless a range passes the end of the file."""
+    """`blocks` has the bytes of `buffers` in fewer parts, unless a range passes the end of the file.
+
+    `checksums` is empty unless the native read has computed them.
+    """
 
     buffers: Sequence[Buffer]
     digests: list[bytes]
     blocks: Sequence[Buffer]
+    checksums: list[bytes]
 
 
 def choose_batch_bytes(layout: ModelLayout) -> int:
@@ -49,21 +54,25 @@ def copy_ranges(target: memoryview, ranges: Sequence[tuple[int, Buffer]]) -> Non
             target[offset : offset + len(data)] = data
 
 
-def read_ranges(file: File, ranges: Sequence[tuple[int, int]], *, with_digests: bool = False) -> ReadRanges:
+def read_ranges(
+    file: File, ranges: Sequence[tuple[int, int]], *, with_digests: bool = False, with_checksums: bool = False
+) -> ReadRanges:
     """Read each (offset, byte count). A range that passes the end of the file is shorter."""
-    digests = b""
+    checksums, digests = list[bytes](), list[bytes]()
     buffers: Sequence[Buffer]
-    if native.HAS_BATCH_IO and isinstance(file, LocalFile):
-        bounds = [0, *itertools.accumulate(byte_count for _, byte_count in ranges)]
+    if ranges and native.HAS_BATCH_IO and isinstance(file, LocalFile):
+        offsets, byte_counts = zip(*ranges, strict=True)
+        bounds = [0, *itertools.accumulate(byte_counts)]
         block = allocate_buffer(bounds[-1])
-        targets = tuple((block[bounds[index] : bounds[index + 1]], offset) for index, (offset, _) in enumerate(ranges))
-        read = native.batch.read_and_hash if with_digests and native.HAS_BATCH_DIGESTS else native.batch.read_ranges
-        byte_counts, digests = read(file.descriptor, targets)
-        buffers = [buffer[:byte_count] for (buffer, _), byte_count in zip(targets, byte_counts, strict=True)]
+        buffers = views = [block[start:stop] for start, stop in itertools.pairwise(bounds)]
+        targets, is_hashed = tuple(zip(views, offsets, strict=True)), with_digests and native.HAS_BATCH_DIGESTS
+        sizes, checksums, digests = native.batch.read_ranges(file.descriptor, targets, with_checksums, is_hashed)
+        if sum(sizes) < len(block):
+            buffers = [view[:size] for view, size in zip(views, sizes, strict=True)]
         blocks: Sequence[Buffer] = [block]
     else:
         buffers = blocks = [file.read(offset, byte_count) for offset, byte_count in ranges]
-    return ReadRanges(buffers, hash_chunks(buffers) if with_digests and not digests else split_digests(digests), blocks)
+    return ReadRanges(buffers, hash_chunks(buffers) if with_digests and not digests else digests, blocks, checksums)
 
 
 def write_ranges(file: File, ranges: Sequence[tuple[int, Buffer]]) -> None:
@@ -73,6 +82,12 @@ def write_ranges(file: File, ranges: Sequence[tuple[int, Buffer]]) -> None:
     else:
         for offset, data in ranges:
             file.write(offset, data)
+
+
+def choose_writeback_bytes(layout: ModelLayout) -> int:
+    """Return the size of a window. Each one is a job, so a large model's are larger."""
+    min_bytes = tuning.WRITEBACK_WINDOW_BYTES
+    return min_bytes * min(max(1, layout.data_size // tuning.WRITEBACK_GROWTH_BYTES), tuning.MAX_WRITEBACK_FACTOR)
 
 
 def advance_writeback(file: File, offset: int, window_bytes: int) -> None:

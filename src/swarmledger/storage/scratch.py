@@ -265,7 +265,7 @@ def read_stored_chunks(chunks: Sequence[StoredChunk], *, is_verified: bool = Tru
     intact: dict[FileChunk, Buffer] = {}
     for file, file_chunks in by_file.items():
         ranges = [(chunk.offset, chunk.byte_count) for chunk in file_chunks]
-        buffers, digests, _ = read_ranges(file, ranges, with_digests=is_verified)
+        buffers, digests, *_ = read_ranges(file, ranges, with_digests=is_verified)
         for index, (chunk, data) in enumerate(zip(file_chunks, buffers, strict=True)):
             if len(data) == chunk.byte_count and (not is_verified or digests[index] == chunk.digest):
                 intact[chunk] = data

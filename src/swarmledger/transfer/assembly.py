@@ -6,13 +6,12 @@ import hashlib
 import threading
 from collections.abc import Callable, Iterator
 
-from swarmledger import tuning
 from swarmledger.merge.schema import Buffer
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.pipeline import OrderedConsumer
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
-from swarmledger.storage.ranges import advance_writeback, choose_batch_bytes
+from swarmledger.storage.ranges import advance_writeback, choose_batch_bytes, choose_writeback_bytes
 from swarmledger.transfer.decoding import DecodedChunks
 
 # The reading runs this far ahead of the SHA-256.
@@ -53,6 +52,7 @@ class ModelAssembly:
         self._is_closed = False
         self._progressed = Signal()
         self._batch_size = choose_batch_bytes(self._layout) // self._layout.chunk_size
+        self._window_bytes = choose_writeback_bytes(self._layout)
         self._written_count = 0
         """The end of the first chunks that are all written."""
         self._read_count = 0
@@ -124,14 +124,14 @@ class ModelAssembly:
         def count_new_bytes() -> int:
             return self._written_count * self._layout.chunk_size - offset
 
-        while await self._progressed.wait_until(lambda: count_new_bytes() >= tuning.WRITEBACK_WINDOW_BYTES):
+        while await self._progressed.wait_until(lambda: count_new_bytes() >= self._window_bytes):
             start_writeback = functools.partial(self._content.file.start_writeback, offset, count_new_bytes())
             offset += count_new_bytes()
             await self._context.runtime.run_blocking(start_writeback)
 
     async def _run_paced_writeback(self, is_disk_idle: Callable[[], bool]) -> None:
         """Queue two windows at a time, which leaves the disk to the writes that do not wait, until cancelled."""
-        window_bytes = tuning.WRITEBACK_WINDOW_BYTES
+        window_bytes = self._window_bytes
         offset = 0
 
         def is_window_due() -> bool:
@@ -158,7 +158,7 @@ class ModelAssembly:
             self._hasher.consume_items()
 
     def _read_chunks(self, indices: range) -> Buffer:
-        chunks, _, blocks = self._content.read_chunk_list(indices)
-        if self.verifier.find_wrong_chunk(chunks, [self.digests[index] for index in indices]) is not None:
+        chunks, _, blocks, checksums = self._content.read_chunk_list(indices, with_checksums=True)
+        if self.verifier.find_wrong_chunk(chunks, [self.digests[index] for index in indices], checksums) is not None:
             raise CorruptModelError(None, f"a chunk from {indices[0]} to {indices[-1]} changed after it was written")
         return blocks[0] if len(blocks) == 1 else b"".join(blocks)

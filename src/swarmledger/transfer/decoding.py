@@ -68,7 +68,7 @@ class ChunkDecoder:
         sizes = [self._layout.get_chunk_range(index)[1] for index in buffers]
         if [*map(len, buffers.values())] != sizes:
             raise RpcError(f"the chunks {[*buffers]} of a model do not have the sizes {sizes}")
-        if (position := verifier.find_wrong_chunk([*buffers.values()], digests, is_received=True)) is not None:
+        if (position := verifier.find_wrong_received_chunk([*buffers.values()], digests)) is not None:
             raise RpcError(
                 f"chunk {[*buffers][position]} of a model does not have the digest {digests[position].hex()}"
             )

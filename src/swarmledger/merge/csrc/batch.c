@@ -24,6 +24,7 @@ typedef struct {
     long long offset;
     size_t transferred_size;
     uint64_t checksum[SUM_COUNT];
+    uint8_t digest[DIGEST_BYTES];
 } Range;
 
 typedef struct {
@@ -63,73 +64,135 @@ static int transfer_range(int descriptor, Range *range, int is_write) {
     return 0;
 }
 
-static PyObject *list_sizes(RangeList list) {
-    PyObject *sizes = PyList_New(list.count);
-    for (Py_ssize_t i = 0; sizes && i < list.count; i++) {
-        PyObject *size = PyLong_FromSize_t(list.ranges[i].transferred_size);
-        if (size) PyList_SET_ITEM(sizes, i, size);
-        else Py_CLEAR(sizes);
-    }
-    return sizes;
+MULTIVERSION static uint8_t xor_bytes(const uint8_t *data, size_t size) {
+    typedef uint64_t Words __attribute__((vector_size(32), aligned(1), may_alias));
+    Words line = {0};
+    uint8_t parity = 0;
+    for (; size >= 2 * sizeof(Words); data += 2 * sizeof(Words), size -= 2 * sizeof(Words))
+        prefetch_ahead(data, 1), line ^= ((const Words *)data)[0] ^ ((const Words *)data)[1];
+    while (size) parity ^= data[--size];
+    for (size_t i = 0; i < sizeof(Words); i++) parity ^= (uint8_t)(line[i / 8] >> 8 * (i % 8));
+    return parity;
 }
 
-/* Returns the list of the transferred sizes, and the concatenated digests if `is_hashed`. Each buffer is hashed directly
- * after its transfer, while the processor's cache holds it.
+typedef uint64_t LaneSums __attribute__((vector_size(4 * SUM_LANE_COUNT)));
+
+/* `sums` has those of the even words of a row, and then those of the odd ones. */
+INLINE void add_row(LaneSums sums[2][SUM_COUNT], const uint8_t *row) {
+    LaneSums words;
+    memcpy(&words, row, sizeof(words));
+    sums[0][0] += words & UINT32_MAX, sums[1][0] += words >> 32;
+    for (int i = 1; i < SUM_COUNT; i++) sums[0][i] += sums[0][i - 1], sums[1][i] += sums[1][i - 1];
+}
+
+/* Only the last piece of a buffer may end inside a row. */
+MULTIVERSION static void add_rows(void *lane_sums, const uint8_t *data, size_t size) {
+    LaneSums sums[2][SUM_COUNT];
+    uint8_t last_row[sizeof(LaneSums)] = {0};
+    size_t offset = 0;
+    memcpy(sums, lane_sums, sizeof(sums));
+    for (; size - offset >= sizeof(LaneSums); offset += sizeof(LaneSums))
+        prefetch_ahead(data + offset, 1), add_row(sums, data + offset);
+    if (offset < size) add_row(sums, memcpy(last_row, data + offset, size - offset));
+    memcpy(lane_sums, sums, sizeof(sums));
+}
+
+/* checksums.py describes the result. */
+static void join_lanes(uint64_t *checksum, LaneSums sums[2][SUM_COUNT], size_t size) {
+    for (int i = 0; i < SUM_COUNT; i++) {
+        checksum[i] = 0;
+        for (int lane = 0; lane < SUM_LANE_COUNT; lane++)
+            checksum[i] = checksum[i] * UINT64_C(0x9E3779B97F4A7C15) + sums[lane % 2][i][lane / 2];
+    }
+    checksum[0] += size;
+}
+
+static PyObject *get_size(const Range *range) { return PyLong_FromSize_t(range->transferred_size); }
+
+static PyObject *get_checksum(const Range *range) {
+    return PyBytes_FromStringAndSize((const char *)range->checksum, sizeof(range->checksum));
+}
+
+static PyObject *get_digest(const Range *range) {
+    return PyBytes_FromStringAndSize((const char *)range->digest, sizeof(range->digest));
+}
+
+/* The list is empty unless `is_computed`. */
+static PyObject *list_results(RangeList list, PyObject *(*get_result)(const Range *), int is_computed) {
+    PyObject *results = PyList_New(is_computed ? list.count : 0);
+    for (Py_ssize_t i = 0; results && is_computed && i < list.count; i++) {
+        PyObject *result = get_result(&list.ranges[i]);
+        if (result) PyList_SET_ITEM(results, i, result);
+        else Py_CLEAR(results);
+    }
+    return results;
+}
+
+static int has_vector_digests;
+
+/* Returns the lists of the transferred sizes, the checksums and the digests. Each buffer's checksum and then its digest
+ * directly follow its transfer, while the processor's cache holds it.
  */
-static PyObject *process_ranges(PyObject *tuple, Direction direction, int descriptor, int is_hashed) {
-    PyObject *digests = NULL, *result = NULL;
+static PyObject *process_ranges(PyObject *tuple, Direction direction, int descriptor, int is_summed, int is_hashed) {
+    PyObject *result = NULL;
     RangeList list = {0};
     uint8_t *work_space = NULL;
     int error = 0;
+    if (is_hashed && !has_vector_digests) return PyErr_Format(PyExc_ValueError, "with_digests needs AVX2");
     if (parse_ranges(&list, tuple, direction == READ ? "(w*L)" : direction == WRITE ? "(y*L)" : "y*")) {
         Py_ssize_t max_size = 0;
         for (Py_ssize_t i = 0; is_hashed && i < list.count; i++) max_size = Py_MAX(max_size, list.ranges[i].buffer.len);
-        work_space = PyMem_Malloc(get_digest_work_size(max_size));
-        digests = work_space ? PyBytes_FromStringAndSize(NULL, is_hashed * DIGEST_BYTES * list.count) : PyErr_NoMemory();
+        if (!(work_space = PyMem_Malloc(get_digest_work_size(max_size)))) PyErr_NoMemory();
     }
-    if (digests) {
+    if (work_space) {
         Py_BEGIN_ALLOW_THREADS
-        for (Py_ssize_t i = 0; i < list.count && !error; i++) {
-            Range *range = &list.ranges[i];
+        for (Range *range = list.ranges; range < list.ranges + list.count && !error; range++) {
             if (direction == NO_TRANSFER) range->transferred_size = range->buffer.len;
             else error = transfer_range(descriptor, range, direction == WRITE);
+            if (is_summed) {
+                LaneSums sums[2][SUM_COUNT] = {0};
+                add_rows(sums, range->buffer.buf, range->transferred_size);
+                join_lanes(range->checksum, sums, range->transferred_size);
+            }
 #ifdef HAS_VECTOR_KERNELS
-            uint8_t *digest = (uint8_t *)PyBytes_AS_STRING(digests) + is_hashed * DIGEST_BYTES * i;
-            if (is_hashed) compute_digest(digest, range->buffer.buf, range->transferred_size, work_space);
+            if (is_hashed) compute_digest(range->digest, range->buffer.buf, range->transferred_size, work_space);
 #endif
         }
         Py_END_ALLOW_THREADS
         errno = error;
-        result = error ? PyErr_SetFromErrno(PyExc_OSError) : Py_BuildValue("NO", list_sizes(list), digests);
+        result = error ? PyErr_SetFromErrno(PyExc_OSError)
+                       : Py_BuildValue(
+                             "NNN", list_results(list, get_size, direction == READ),
+                             list_results(list, get_checksum, is_summed), list_results(list, get_digest, is_hashed)
+                         );
     }
-    Py_XDECREF(digests);
     PyMem_Free(work_space);
     release_ranges(&list);
     return result;
 }
 
+/* Takes a descriptor, a tuple of (buffer, offset), with_checksums and with_digests. */
+static PyObject *call_read_ranges(PyObject *module, PyObject *arguments) {
+    PyObject *tuple;
+    int descriptor, is_summed, is_hashed;
+    if (!PyArg_ParseTuple(arguments, "iO!pp", &descriptor, &PyTuple_Type, &tuple, &is_summed, &is_hashed)) return NULL;
+    return process_ranges(tuple, READ, descriptor, is_summed, is_hashed);
+}
+
 /* Takes a descriptor and a tuple of (buffer, offset). */
-static PyObject *transfer_ranges(PyObject *arguments, Direction direction, int is_hashed) {
+static PyObject *call_write_ranges(PyObject *module, PyObject *arguments) {
     PyObject *tuple;
     int descriptor;
     if (!PyArg_ParseTuple(arguments, "iO!", &descriptor, &PyTuple_Type, &tuple)) return NULL;
-    return process_ranges(tuple, direction, descriptor, is_hashed);
+    return process_ranges(tuple, WRITE, descriptor, 0, 0);
 }
 
-static PyObject *call_read_ranges(PyObject *module, PyObject *arguments) { return transfer_ranges(arguments, READ, 0); }
-
-static PyObject *call_write_ranges(PyObject *module, PyObject *arguments) {
-    return transfer_ranges(arguments, WRITE, 0);
-}
-
-static uint8_t xor_bytes(const uint8_t *data, size_t size) {
-    enum { LINE_BYTES = 64 };
-    uint8_t line[LINE_BYTES] = {0}, checksum = 0;
-    for (; size >= LINE_BYTES; data += LINE_BYTES, size -= LINE_BYTES)
-        for (int i = 0; i < LINE_BYTES; i++) line[i] ^= data[i];
-    while (size) checksum ^= data[--size];
-    for (int i = 0; i < LINE_BYTES; i++) checksum ^= line[i];
-    return checksum;
+/* Takes a tuple of buffers, with_checksums and with_digests. */
+static PyObject *call_scan_buffers(PyObject *module, PyObject *arguments) {
+    PyObject *tuple;
+    int is_summed, is_hashed;
+    if (!PyArg_ParseTuple(arguments, "O!pp", &PyTuple_Type, &tuple, &is_summed, &is_hashed)) return NULL;
+    return process_ranges(tuple, NO_TRANSFER, -1, is_summed, is_hashed);
 }
 
 /* Takes a tuple of buffers. Returns the XOR of all their bytes. */
@@ -148,67 +211,26 @@ static PyObject *call_xor_buffers(PyObject *module, PyObject *arguments) {
     return result;
 }
 
-/* Takes a buffer. Returns a copy and the XOR of its bytes, each piece of which is read while it is in the cache. */
-static PyObject *call_copy_and_xor(PyObject *module, PyObject *arguments) {
+/* Takes a buffer. Returns a copy, the XOR of its bytes and its checksum, which read each piece while it is cached. */
+static PyObject *call_copy_and_sum(PyObject *module, PyObject *arguments) {
     enum { PIECE_BYTES = 128 * 1024 };
     Py_buffer source;
-    uint8_t checksum = 0;
+    LaneSums sums[2][SUM_COUNT] = {0};
+    uint64_t checksum[SUM_COUNT];
+    uint8_t parity = 0;
     if (!PyArg_ParseTuple(arguments, "y*", &source)) return NULL;
     PyObject *copy = PyByteArray_FromStringAndSize(NULL, source.len);
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t offset = 0; copy && offset < source.len; offset += PIECE_BYTES) {
         size_t size = Py_MIN(PIECE_BYTES, source.len - offset);
-        checksum ^= xor_bytes(memcpy(PyByteArray_AS_STRING(copy) + offset, (uint8_t *)source.buf + offset, size), size);
+        const uint8_t *piece = memcpy(PyByteArray_AS_STRING(copy) + offset, (uint8_t *)source.buf + offset, size);
+        parity ^= xor_bytes(piece, size);
+        add_rows(sums, piece, size);
     }
+    join_lanes(checksum, sums, source.len);
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&source);
-    return copy ? Py_BuildValue("Ni", copy, checksum) : NULL;
-}
-
-typedef uint64_t LaneSums __attribute__((vector_size(4 * SUM_LANE_COUNT)));
-
-/* `sums` has those of the even words of a row, and then those of the odd ones. */
-INLINE void add_row(LaneSums sums[2][SUM_COUNT], const uint8_t *row) {
-    LaneSums words;
-    memcpy(&words, row, sizeof(words));
-    sums[0][0] += words & UINT32_MAX, sums[1][0] += words >> 32;
-    for (int i = 1; i < SUM_COUNT; i++) sums[0][i] += sums[0][i - 1], sums[1][i] += sums[1][i - 1];
-}
-
-/* checksums.py describes the result. */
-MULTIVERSION static void compute_checksum(uint64_t *checksum, const uint8_t *data, size_t size) {
-    LaneSums sums[2][SUM_COUNT] = {0};
-    uint8_t last_row[sizeof(LaneSums)] = {0};
-    size_t offset = 0;
-    for (; size - offset >= sizeof(LaneSums); offset += sizeof(LaneSums))
-        prefetch_ahead(data + offset, 1), add_row(sums, data + offset);
-    if (offset < size) add_row(sums, memcpy(last_row, data + offset, size - offset));
-    for (int i = 0; i < SUM_COUNT; i++) {
-        checksum[i] = 0;
-        for (int lane = 0; lane < SUM_LANE_COUNT; lane++)
-            checksum[i] = checksum[i] * UINT64_C(0x9E3779B97F4A7C15) + sums[lane % 2][i][lane / 2];
-    }
-    checksum[0] += size;
-}
-
-/* Takes a tuple of buffers. Returns the list of their checksums. */
-static PyObject *call_sum_buffers(PyObject *module, PyObject *arguments) {
-    PyObject *tuple, *result = NULL;
-    RangeList list = {0};
-    if (PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple) && parse_ranges(&list, tuple, "y*")) {
-        Py_BEGIN_ALLOW_THREADS
-        for (Range *range = list.ranges; range < list.ranges + list.count; range++)
-            compute_checksum(range->checksum, range->buffer.buf, range->buffer.len);
-        Py_END_ALLOW_THREADS
-        result = PyList_New(list.count);
-    }
-    for (Py_ssize_t i = 0; result && i < list.count; i++) {
-        PyObject *checksum = PyBytes_FromStringAndSize((char *)list.ranges[i].checksum, sizeof(list.ranges[i].checksum));
-        if (checksum) PyList_SET_ITEM(result, i, checksum);
-        else Py_CLEAR(result);
-    }
-    release_ranges(&list);
-    return result;
+    return copy ? Py_BuildValue("Niy#", copy, parity, checksum, (Py_ssize_t)sizeof(checksum)) : NULL;
 }
 
 /* Takes a target, and a tuple of (buffer, offset in the target). A short copy takes less time than passing the GIL. */
@@ -241,8 +263,8 @@ static PyObject *call_allocate_buffer(PyObject *module, PyObject *arguments) {
 static PyMethodDef methods[] = {
     {"allocate_buffer", call_allocate_buffer, METH_VARARGS, NULL},
     {"copy_ranges", call_copy_ranges, METH_VARARGS, NULL},
-    {"sum_buffers", call_sum_buffers, METH_VARARGS, NULL},
-    {"copy_and_xor", call_copy_and_xor, METH_VARARGS, NULL},
+    {"scan_buffers", call_scan_buffers, METH_VARARGS, NULL},
+    {"copy_and_sum", call_copy_and_sum, METH_VARARGS, NULL},
     {"xor_buffers", call_xor_buffers, METH_VARARGS, NULL},
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"write_ranges", call_write_ranges, METH_VARARGS, NULL},
@@ -250,22 +272,6 @@ static PyMethodDef methods[] = {
 };
 
 #ifdef HAS_VECTOR_KERNELS
-/* Takes a tuple of buffers. */
-static PyObject *call_hash_buffers(PyObject *module, PyObject *arguments) {
-    PyObject *tuple;
-    return PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple) ? process_ranges(tuple, NO_TRANSFER, -1, 1) : NULL;
-}
-
-static PyObject *call_read_and_hash(PyObject *module, PyObject *arguments) {
-    return transfer_ranges(arguments, READ, 1);
-}
-
-static PyMethodDef digest_methods[] = {
-    {"hash_buffers", call_hash_buffers, METH_VARARGS, NULL},
-    {"read_and_hash", call_read_and_hash, METH_VARARGS, NULL},
-    {NULL},
-};
-
 static int has_wide_aes;
 
 /* Takes a tuple of (payload, chunk index), the concatenated seeds, and for each seed a byte that is 0 to subtract it.
@@ -309,10 +315,11 @@ PyMODINIT_FUNC PyInit__batch(void) {
     int has_avx512 = __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl");
     unsigned int eax, ebx, ecx, edx;
     int has_vaes = __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx) && ecx & bit_VAES;
-    if (module && __builtin_cpu_supports("avx2") && PyModule_AddFunctions(module, digest_methods) < 0) Py_CLEAR(module);
+    has_vector_digests = !!__builtin_cpu_supports("avx2");
     has_wide_aes = has_avx512 && has_vaes;
     int has_aes_ni = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("aes");
     if (module && has_aes_ni && PyModule_AddFunctions(module, vector_methods) < 0) Py_CLEAR(module);
 #endif
+    if (module && PyModule_AddIntConstant(module, "HAS_DIGESTS", has_vector_digests) < 0) Py_CLEAR(module);
     return module;
 }
