@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from swarmledger.merge import native
 from swarmledger.merge.layout import ChunkLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError
-from swarmledger.merge.steps import Steps, run_steps
+from swarmledger.merge.steps import KernelCall, Steps, run_steps
 
 # Element width, exponent shift and exponent mask. 64-bit values are coded as pairs of 32-bit integers.
 _FLOAT_FORMATS = {"F32": (4, 23, 0xFF), "BF16": (2, 7, 0xFF), "F16": (2, 10, 0x1F)}
@@ -44,13 +44,10 @@ def create_encoding_steps(layout: ChunkLayout, index: int, data: Buffer, base: B
     return encoded or data
 
 
-def measure_prefix(layout: ChunkLayout, index: int, data: Buffer, base: Buffer, byte_count: int) -> Steps[int]:
-    """Return the size of the encoding of a chunk's first `byte_count` bytes, which is a multiple of 8."""
-    if not native.IS_AVAILABLE:
-        return byte_count
+def create_prefix_call(layout: ChunkLayout, index: int, data: Buffer, base: Buffer, byte_count: int) -> KernelCall:
+    """Return the call that encodes a chunk's first `byte_count` bytes, which is a multiple of 8."""
     element_type = native.KERNEL_TYPES.index(_choose_dtype(layout, index, base))
-    encoded, _ = yield "encode_delta", (memoryview(data)[:byte_count], memoryview(base)[:byte_count], element_type)
-    return len(encoded) or byte_count
+    return "encode_delta", (memoryview(data)[:byte_count], memoryview(base)[:byte_count], element_type)
 
 
 def create_decoding_steps(layout: ChunkLayout, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
@@ -70,7 +67,8 @@ def create_decoding_steps(layout: ChunkLayout, index: int, encoded: Buffer, base
 def _choose_dtype(layout: ChunkLayout, index: int, base: Buffer) -> str:
     """Return one of KERNEL_TYPES."""
     layout.check_chunk_size(index, base)
-    dtype = max(layout.get_segments(index), key=lambda segment: segment.byte_count).dtype
+    segments = layout.get_segments(index)
+    dtype = (segments[0] if len(segments) == 1 else max(segments, key=lambda segment: segment.byte_count)).dtype
     item_size = NUMPY_DTYPES[dtype].itemsize
     if len(base) % item_size:
         return "I8"

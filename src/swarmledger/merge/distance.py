@@ -3,7 +3,7 @@
 The bound holds for every input, so it never rejects a correct merge. spec/merge.md derives its factors.
 """
 
-import itertools
+import functools
 import math
 from collections.abc import Mapping, Sequence
 
@@ -26,6 +26,9 @@ _MIN_DISTANCE, _MAX_DISTANCE = 1e-15, 1e140
 # Errors that are proportional to the weights, in units of the dtype's precision: the rounding of a float64 sum, and the
 # dither of a masked 16-bit float.
 _FLOAT64_NOISE_FACTOR, _DITHER_NOISE_FACTOR = 4096, 32
+_FLOAT_ELEMENT_TYPES = {
+    name: index for index, name in enumerate(native.KERNEL_TYPES) if NUMPY_DTYPES[name] in FLOAT_DTYPES
+}
 
 
 def compute_max_distance(
@@ -47,20 +50,22 @@ def measure_distances(
 ) -> dict[int, float | None]:
     """Return each chunk's distance from its base beyond the noise of its dtypes, or None if a value is not finite."""
     kernels = native.kernels if native.is_enabled() else rotation
-    runs = []
+    noise_factors = {"F64": _FLOAT64_NOISE_FACTOR} | dict.fromkeys(("BF16", "F16") * is_masked, _DITHER_NOISE_FACTOR)
+    runs, jobs = [], []
     for index, chunk in chunks.items():
         for dtype, offset, byte_count in layout.get_segments(index):
-            if NUMPY_DTYPES[dtype] in FLOAT_DTYPES:
-                data, base = (memoryview(item)[offset : offset + byte_count] for item in (chunk, bases[index]))
-                runs.append((index, dtype, RunInput(data, base, native.KERNEL_TYPES.index(dtype))))
-    noise_factors = {"F64": _FLOAT64_NOISE_FACTOR} | dict.fromkeys(("BF16", "F16") * is_masked, _DITHER_NOISE_FACTOR)
-    # The base's norm is its distance from zeros, and is measured next, while the cache has the base.
-    zeros = memoryview(bytes(layout.chunk_size if any(dtype in noise_factors for _, dtype, _ in runs) else 0))
-    jobs = [(run, run._replace(data=zeros[: len(run.base)]))[: 1 + (dtype in noise_factors)] for _, dtype, run in runs]
-    squares = iter(kernels.measure_runs(tuple(itertools.chain.from_iterable(jobs))))
+            if (element_type := _FLOAT_ELEMENT_TYPES.get(dtype)) is not None:
+                part = slice(offset, offset + byte_count)
+                base = memoryview(bases[index])[part]
+                runs.append((index, dtype, byte_count))
+                jobs.append(RunInput(memoryview(chunk)[part], base, element_type))
+                if dtype in noise_factors:
+                    # The base's norm is its distance from zeros, and is measured next, while the cache has the base.
+                    jobs.append(RunInput(_get_zeros(layout.chunk_size)[:byte_count], base, element_type))
+    squares = iter(kernels.measure_runs(tuple(jobs)))
     distances = dict.fromkeys(chunks, 0.0)
     invalid_indices = set()
-    for index, dtype, run in runs:
+    for index, dtype, byte_count in runs:
         if not math.isfinite(distance := math.sqrt(next(squares))):
             try:
                 check_chunk(layout, index, chunks[index])
@@ -68,8 +73,13 @@ def measure_distances(
                 invalid_indices.add(index)
         if dtype in noise_factors:
             limits = ml_dtypes.finfo(NUMPY_DTYPES[dtype])
-            base_norm = math.sqrt(next(squares)) + float(limits.tiny) * math.sqrt(len(run.base))
+            base_norm = math.sqrt(next(squares)) + float(limits.tiny) * math.sqrt(byte_count)
             distance -= noise_factors[dtype] * float(limits.eps) * base_norm
         if distance > 0:
             distances[index] = math.hypot(distances[index], distance)
     return {index: None if index in invalid_indices else distance for index, distance in distances.items()}
+
+
+@functools.cache
+def _get_zeros(byte_count: int) -> memoryview:
+    return memoryview(bytes(byte_count))

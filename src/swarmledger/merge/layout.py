@@ -119,7 +119,7 @@ class ModelLayout(ChunkLayout):
         if not 0 <= index < self.chunk_count:
             raise SchemaError(f"chunk index {index} is outside the range 0 to {self.chunk_count - 1}")
         offset = index * self.chunk_size
-        return offset, min(self.chunk_size, self.data_size - offset)
+        return offset, self.chunk_size if index + 1 < self.chunk_count else self.data_size - offset
 
     def get_segments(self, index: int) -> list[Segment]:
         if not 0 <= index < self.chunk_count:
@@ -142,8 +142,9 @@ class ModelLayout(ChunkLayout):
         return [(begin - begins[0][1]) // NUMPY_DTYPES["I64"].itemsize for spec, begin in begins if is_counter(spec)]
 
     def find_index_ranges(self, index: int) -> list[slice]:
-        ranges = self.iterate_tensor_ranges(index) if self._has_index_tensors else ()
-        return [slice(begin, end) for spec, begin, end in ranges if is_index_tensor(spec)]
+        if not self._has_index_tensors:
+            return []
+        return [slice(begin, end) for spec, begin, end in self.iterate_tensor_ranges(index) if is_index_tensor(spec)]
 
     def iterate_tensor_ranges(self, index: int) -> Iterator[tuple[TensorSpec, int, int]]:
         """Yield (tensor, begin, end) for each tensor with bytes in a chunk. Offsets are from the start of the chunk."""

@@ -31,6 +31,10 @@ class ChunkSplitter:
             byte_count = min(len(view), run_byte_count, self._layout.chunk_size - chunk_offset)
             if byte_count < run_byte_count:
                 self._runs.appendleft((offset + byte_count, run_byte_count - byte_count))
+            if byte_count == self._layout.chunk_size:
+                chunks.append((index, view[:byte_count]))
+                view = view[byte_count:]
+                continue
             self._pieces.setdefault(index, []).append((chunk_offset, view[:byte_count]))
             self._byte_counts[index] += byte_count
             if self._byte_counts[index] == self._layout.get_chunk_range(index)[1]:

@@ -29,22 +29,28 @@ Steps: TypeAlias = Generator[KernelCall | list[KernelCall], Any, ResultT]
 
 def run_batch(batch: Mapping[int, Steps[ResultT]]) -> dict[int, ResultT]:
     """Return the result of each chunk index. Without the native module, no generator may yield."""
-    results = {}
-    kernel_results: dict[int, Any] = dict.fromkeys(batch)
-    while kernel_results:
+    results: dict[int, Any] = dict.fromkeys(batch)
+    # Each unfinished chunk's position in `outputs`.
+    positions: dict[int, Any] = dict.fromkeys(batch, 0)
+    outputs: list[Any] = [None]
+    while positions:
         calls: list[KernelCall] = []
-        positions: dict[int, Any] = {}
-        for index, kernel_result in kernel_results.items():
+        next_positions: dict[int, Any] = {}
+        for index, position in positions.items():
             try:
-                step = batch[index].send(kernel_result)
+                step = batch[index].send(outputs[position])
             except StopIteration as stop:
                 results[index] = stop.value
+                continue
+            start = len(calls)
+            if isinstance(step, list):
+                calls += step
+                next_positions[index] = slice(start, len(calls))
             else:
-                positions[index] = slice(len(calls), len(calls) + len(step)) if isinstance(step, list) else len(calls)
-                calls += step if isinstance(step, list) else [step]
-        outputs = native.kernels.run_calls(tuple(calls)) if calls else []
-        kernel_results = {index: outputs[position] for index, position in positions.items()}
-    return {index: results[index] for index in batch}
+                calls.append(step)
+                next_positions[index] = start
+        outputs, positions = native.kernels.run_calls(tuple(calls)) if calls else [], next_positions
+    return results
 
 
 def run_steps(steps: Steps[ResultT]) -> ResultT:

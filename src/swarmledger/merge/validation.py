@@ -34,8 +34,10 @@ def check_encoded_update(
 
     A finite distance proves that all floats are finite, so only float64 and booleans need another pass.
     """
-    if not math.isfinite(squared_distance) or any(item.dtype in ("F64", "BOOL") for item in layout.get_segments(index)):
-        check_chunk(layout, index, data, sample_count)
+    for segment in layout.get_segments(index):
+        if segment.dtype in ("F64", "BOOL") or not math.isfinite(squared_distance):
+            check_chunk(layout, index, data, sample_count)
+            break
     return limit_squared_distance(squared_distance)
 
 

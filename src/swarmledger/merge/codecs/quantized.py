@@ -36,7 +36,7 @@ from swarmledger.merge.rules import MergeInput
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
 from swarmledger.merge.rules.mean import MeanRule
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError
-from swarmledger.merge.steps import Steps, run_steps
+from swarmledger.merge.steps import KernelCall, Steps, run_steps
 from swarmledger.merge.validation import check_encoded_update, compute_magnitude_limit
 
 ResultT = TypeVar("ResultT")
@@ -59,6 +59,7 @@ class _ChunkParts(NamedTuple):
     has_16_bit_runs: bool
     exact_slices: list[slice]
     exact_segments: list[Segment]
+    byte_count: int
 
 
 class _ExactLayout(ChunkLayout):
@@ -67,6 +68,14 @@ class _ExactLayout(ChunkLayout):
     def __init__(self, layout: ModelLayout) -> None:
         self._layout = layout
         self.parts = [_divide_chunk(layout, index) for index in range(layout.chunk_count)]
+        self._quantizations: dict[int, list[Quantization | None]] = {}
+
+    def list_quantizations(self, code_bits: int) -> list[Quantization | None]:
+        """Return each chunk's quantized runs, if it has any."""
+        if code_bits not in self._quantizations:
+            runs = [Quantization(parts.runs, code_bits) if parts.runs else None for parts in self.parts]
+            self._quantizations[code_bits] = runs
+        return self._quantizations[code_bits]
 
     def get_segments(self, index: int) -> list[Segment]:
         return self.parts[index].exact_segments
@@ -83,8 +92,8 @@ class _ExactLayout(ChunkLayout):
         return ranges
 
     def extract_exact_part(self, index: int, chunk: Buffer) -> Buffer:
-        self._layout.check_chunk_size(index, chunk)
-        parts = self.parts[index]
+        if not 0 <= index < len(self.parts) or len(chunk) != (parts := self.parts[index]).byte_count:
+            self._layout.check_chunk_size(index, chunk)
         if not parts.exact_slices:
             return b""
         return b"".join([memoryview(chunk)[part] for part in parts.exact_slices]) if parts.runs else chunk
@@ -98,17 +107,16 @@ get_exact_layout = functools.lru_cache(maxsize=CACHED_LAYOUT_COUNT)(_ExactLayout
 def subtract_vector_distance(layout: ModelLayout, index: int, chunk: Buffer, base: Buffer, total: float) -> float:
     """Return the part of a chunk's `total` squared distance that is due to its matrices."""
     exact_layout = get_exact_layout(layout)
-    if not exact_layout.parts[index].runs:
-        return 0.0
-    if not exact_layout.parts[index].exact_slices:
-        return total
+    parts = exact_layout.parts[index]
+    if not (parts.runs and parts.exact_slices):
+        return total if parts.runs else 0.0
     exact, exact_base = (exact_layout.extract_exact_part(index, data) for data in (chunk, base))
     remainder = total - compute_squared_distance(exact_layout, index, exact, exact_base)
     if remainder > 1e-6 * total:
         return remainder
     # The subtraction cannot tell a small change of the matrices from none, which the contribution rule must.
     matrices = bytearray(chunk)
-    for part in exact_layout.parts[index].exact_slices:
+    for part in parts.exact_slices:
         matrices[part] = memoryview(base)[part]
     return compute_squared_distance(layout, index, matrices, base)
 
@@ -122,10 +130,10 @@ class QuantizedCodec(Codec):
         self._layout = layout
         self._rule = rule
         self._compression = compression
-        self._code_bits = CODE_BITS[compression]
         self._narrow_code_bits = narrow_code_bits
         self._derive_seed = functools.cache(functools.partial(_derive_seed, seed))
         self._exact_layout = get_exact_layout(layout)
+        self._quantizations = self._exact_layout.list_quantizations(CODE_BITS[compression])
         self._exact_codec = ExactArithmetic(self._exact_layout, rule)
 
     @property
@@ -140,7 +148,8 @@ class QuantizedCodec(Codec):
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
     ) -> Steps[tuple[Buffer, float]]:
         runs, exact_base = self._split_chunk(index, base)
-        exact, codes, flags = self._split_chunk(index, chunk)[1], b"", DEFAULT_FLAGS
+        exact, codes, flags = self._exact_layout.extract_exact_part(index, chunk), b"", DEFAULT_FLAGS
+        has_16_bit_runs, samples = self._exact_layout.parts[index].has_16_bit_runs, []
         exact_distance = quantized_distance = 0.0
         if exact_base:
             exact, exact_distance = yield from self._exact_codec.encode_chunk(index, exact, exact_base)
@@ -150,11 +159,13 @@ class QuantizedCodec(Codec):
             runs = runs._replace(code_bits=self._narrow_code_bits)
             prefix = _NARROW_MARKER + bytes([runs.code_bits])
         if runs:
-            (codes, quantized_distance), flags = yield from _encode_runs(runs, chunk, base, sample_count, seed)
+            sample_calls = self._list_delta_sample_calls(index, chunk, base) if has_16_bit_runs else []
+            results = yield from _encode_runs(runs, chunk, base, sample_count, seed, sample_calls)
+            (codes, quantized_distance), flags, *samples = results
         distance = check_encoded_update(self._layout, index, chunk, sample_count, exact_distance + quantized_distance)
         encoded = _join_parts(exact, codes, None if flags == DEFAULT_FLAGS else flags)
-        if self._exact_layout.parts[index].has_16_bit_runs:
-            encoded = yield from self._replace_by_shorter_delta(index, encoded, chunk, base, seed)
+        if has_16_bit_runs:
+            encoded = yield from self._replace_by_shorter_delta(index, encoded, chunk, base, seed, samples)
         return prefix + encoded, distance
 
     def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
@@ -271,8 +282,11 @@ class QuantizedCodec(Codec):
         """Return the exact parts, the codes and the flags of the updates' encoded chunks."""
         exact_inputs, quantized_inputs, flag_inputs = [], [], []
         for data, sample_count, distance in inputs:
-            update_runs, data = _split_code_bits(runs, data)
-            if _is_delta(data):
+            update_runs, marker = runs, bytes(data[:_LENGTH_BYTES])
+            if marker == _NARROW_MARKER:
+                update_runs, data = _split_code_bits(runs, data)
+                marker = bytes(data[:_LENGTH_BYTES])
+            if marker == _DELTA_MARKER:
                 chunk, seed = yield from self._decode_as_delta(index, data, base)
                 exact = self._split_chunk(index, chunk)[1]
                 (codes, _), flags = yield from _encode_runs(update_runs, chunk, base, sample_count, seed)
@@ -280,7 +294,8 @@ class QuantizedCodec(Codec):
                 flags, data = _split_flags(data)
                 exact, codes = self._split_result(index, data)
             scale = self._rule.compute_scale(distance)
-            exact_inputs.append(MergeInput(exact, sample_count, distance))
+            if exact:
+                exact_inputs.append(MergeInput(exact, sample_count, distance))
             quantized_inputs.append((codes, sample_count, scale, update_runs.code_bits))
             flag_inputs.append((DEFAULT_FLAGS if flags is None else flags, sample_count, scale))
         return exact_inputs, tuple(quantized_inputs), tuple(flag_inputs)
@@ -299,14 +314,22 @@ class QuantizedCodec(Codec):
         return encoded, chunk
 
     def _replace_by_shorter_delta(
-        self, index: int, encoded: bytes, chunk: Buffer, base: Buffer, seed: int = 0
+        self, index: int, encoded: bytes, chunk: Buffer, base: Buffer, seed: int = 0, samples: Sequence[Any] = ()
     ) -> Steps[bytes]:
-        if len(base) >= 4 * _DELTA_SAMPLE_BYTES:
-            sample_size = yield from delta.measure_prefix(self._layout, index, chunk, base, _DELTA_SAMPLE_BYTES)
+        """`samples` has the results of `_list_delta_sample_calls`, if the caller has made them."""
+        if not samples and (calls := self._list_delta_sample_calls(index, chunk, base)):
+            samples = yield calls
+        for sample, _ in samples:
+            sample_size = len(sample) or _DELTA_SAMPLE_BYTES
             if sample_size * len(base) > _DELTA_SAMPLE_MARGIN * len(encoded) * _DELTA_SAMPLE_BYTES:
                 return encoded
         data = yield from delta.create_encoding_steps(self._layout, index, chunk, base)
         return min(encoded, _DELTA_MARKER + seed.to_bytes(_SEED_BYTES, "little") + data, key=len)
+
+    def _list_delta_sample_calls(self, index: int, chunk: Buffer, base: Buffer) -> list[KernelCall]:
+        if len(base) < 4 * _DELTA_SAMPLE_BYTES or not native.IS_AVAILABLE:
+            return []
+        return [delta.create_prefix_call(self._layout, index, chunk, base, _DELTA_SAMPLE_BYTES)]
 
     def _decode_as_delta(self, index: int, encoded: Buffer, base: Buffer) -> Steps[tuple[Buffer, int]]:
         """Return the chunk and the seed."""
@@ -316,25 +339,28 @@ class QuantizedCodec(Codec):
 
     def _split_chunk(self, index: int, chunk: Buffer) -> tuple[Quantization | None, Buffer]:
         """Return the chunk's quantized runs, if it has any, and its exact part."""
-        exact, runs = self._exact_layout.extract_exact_part(index, chunk), self._exact_layout.parts[index].runs
-        return Quantization(runs, self._code_bits) if runs else None, exact
+        exact = self._exact_layout.extract_exact_part(index, chunk)
+        return self._quantizations[index], exact
 
     def _split_result(self, index: int, data: Buffer) -> tuple[Buffer, Buffer]:
         """The inverse of `_join_parts`. A part is present exactly if the chunk has such tensors."""
         parts, view = self._exact_layout.parts[index], memoryview(data)
         end = _LENGTH_BYTES + int.from_bytes(view[:_LENGTH_BYTES], "little")
         exact, quantized = view[_LENGTH_BYTES:end], view[end:]
-        if end > len(view) or bool(exact) != bool(parts.exact_slices) or bool(quantized) != bool(parts.runs):
+        if end > len(view) or (not exact) != (not parts.exact_slices) or (not quantized) != (not parts.runs):
             raise SchemaError(f"the encoding of chunk {index}, of {len(view)} bytes, is malformed")
         return exact, quantized
 
 
-def _encode_runs(runs: Quantization, chunk: Buffer, base: Buffer, sample_count: int, seed: int) -> Steps[Any]:
-    """Return the results of `quantize_update` and of `encode_flags`."""
+def _encode_runs(
+    runs: Quantization, chunk: Buffer, base: Buffer, sample_count: int, seed: int, calls: Sequence[KernelCall] = ()
+) -> Steps[Any]:
+    """Return the results of `quantize_update`, of `encode_flags` and of the further `calls`."""
     arguments = runs, chunk, base, compute_magnitude_limit(sample_count), seed
     if native.is_enabled():
-        return (yield [("quantize_update", arguments), ("encode_flags", arguments[:3])])
-    return quantization.quantize_update(*arguments), constraints.encode_flags(*arguments[:3])
+        return (yield [("quantize_update", arguments), ("encode_flags", arguments[:3]), *calls])
+    results = (yield [*calls]) if calls else []
+    return quantization.quantize_update(*arguments), constraints.encode_flags(*arguments[:3]), *results
 
 
 def _apply_flags(*arguments: Any) -> Steps[Buffer | None]:
@@ -355,13 +381,11 @@ def _derive_seed(round_seed: bytes, member_name: str) -> int:
 
 
 def _is_delta(encoded: Buffer) -> bool:
-    return encoded[: len(_DELTA_MARKER)] == _DELTA_MARKER
+    return encoded[:_LENGTH_BYTES] == _DELTA_MARKER
 
 
 def _split_code_bits(runs: Quantization, data: Buffer) -> tuple[Quantization, Buffer]:
-    """Return `runs` with the width of the update's chunk `data`, and the rest of `data`."""
-    if data[:_LENGTH_BYTES] != _NARROW_MARKER:
-        return runs, data
+    """Return `runs` with the width of the narrow update's chunk `data`, and the rest of `data`."""
     view = memoryview(data)[_LENGTH_BYTES:]
     code_bits = int.from_bytes(view[:1], "little")
     if runs.code_bits != CODE_BITS["int8"] or code_bits not in NARROW_CODE_BITS:
@@ -371,9 +395,8 @@ def _split_code_bits(runs: Quantization, data: Buffer) -> tuple[Quantization, Bu
 
 def _split_flags(data: Buffer) -> tuple[Buffer | None, Buffer]:
     """Return the flags, if any, and the rest. A length beyond the end leaves an empty encoding, which is malformed."""
-    view = memoryview(data)
-    length = int.from_bytes(view[:_LENGTH_BYTES], "little") - _HAS_FLAGS
-    return (None, data) if length < 0 else (view[_LENGTH_BYTES:][:length], view[_LENGTH_BYTES + length :])
+    end = _LENGTH_BYTES + int.from_bytes(data[:_LENGTH_BYTES], "little") - _HAS_FLAGS
+    return (None, data) if end < _LENGTH_BYTES else ((view := memoryview(data))[_LENGTH_BYTES:end], view[end:])
 
 
 def _join_parts(exact: Buffer, quantized: Buffer, flags: bytes | None = None) -> bytes:
@@ -382,7 +405,7 @@ def _join_parts(exact: Buffer, quantized: Buffer, flags: bytes | None = None) ->
 
 
 def _divide_chunk(layout: ModelLayout, index: int) -> _ChunkParts:
-    chunk_offset = layout.get_chunk_range(index)[0]
+    chunk_offset, chunk_bytes = layout.get_chunk_range(index)
     runs, exact_slices, exact_sizes = array("q"), list[slice](), dict[str, int]()
     for spec, begin, end in layout.iterate_tensor_ranges(index):
         if is_quantized(spec):
@@ -397,4 +420,4 @@ def _divide_chunk(layout: ModelLayout, index: int) -> _ChunkParts:
         segments.append(Segment(dtype, offset, byte_count))
         offset += byte_count
     has_16_bit_runs = any(native.KERNEL_TYPES[element_type] in ("BF16", "F16") for element_type in runs[::4])
-    return _ChunkParts(runs.tobytes(), sum(runs[2::4]), has_16_bit_runs, exact_slices, segments)
+    return _ChunkParts(runs.tobytes(), sum(runs[2::4]), has_16_bit_runs, exact_slices, segments, chunk_bytes)
