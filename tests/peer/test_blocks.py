@@ -10,7 +10,8 @@ from swarmledger import tuning
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import SchemaError, TensorSpec
-from swarmledger.round.blocks import BlockPipeline, ChangedBlockError, StreamSource, hash_block
+from swarmledger.merge.sha256 import Sha256
+from swarmledger.round.blocks import BlockPipeline, ChangedBlockError, StreamSource
 from swarmledger.runtime.threads import ThreadRuntime
 
 LAYOUT = ModelLayout([TensorSpec("weight", "U8", (2**20,))])
@@ -29,14 +30,14 @@ def runtime(monkeypatch):
 def run_blocks(runtime, encode_chunks):
     async def read_body():
         for offset in range(PART_BYTES, len(DATA), PART_BYTES):
-            yield DATA[offset : offset + PART_BYTES]
+            yield bytearray(DATA[offset : offset + PART_BYTES])
 
-    body_hash = hashlib.sha256()
+    body_hash = Sha256()
     source = StreamSource(read_body(), 2 * LAYOUT.chunk_size, runtime)
     splitter = ChunkSplitter(LAYOUT, [(0, LAYOUT.data_size)])
     pipeline = BlockPipeline(source, DATA[:PART_BYTES], body_hash, splitter, encode_chunks)
     asyncio.run(pipeline.process_blocks(lambda: None))
-    return body_hash.digest()
+    return body_hash.finish_digest()
 
 
 def test_hash_and_chunks_cover_every_byte_in_order(runtime):
@@ -64,10 +65,13 @@ def test_job_that_cannot_start_fails_the_pipeline(runtime):
 
 
 def test_block_that_changes_during_its_hash_is_detected(runtime, monkeypatch):
-    def change_and_hash(body_hash, block):
-        block[-1] = bytes([block[-1][0] ^ 1]) + block[-1][1:]
-        hash_block(body_hash, block)
+    add_buffers = Sha256.add_buffers
 
-    monkeypatch.setattr("swarmledger.round.blocks.hash_block", change_and_hash)
+    def change_and_hash(body_hash, buffers):
+        *buffers, last_part = buffers
+        last_part[0] ^= 1
+        add_buffers(body_hash, [*buffers, last_part])
+
+    monkeypatch.setattr(Sha256, "add_buffers", change_and_hash)
     with pytest.raises(ChangedBlockError):
         run_blocks(runtime, len)

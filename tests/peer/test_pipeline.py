@@ -47,7 +47,7 @@ def test_first_error_is_raised_after_the_started_jobs_end():
 def test_threads_consume_every_item_in_order_with_a_bounded_queue():
     items = []
     lags = []
-    consumer = OrderedConsumer(items.append, max_item_count=2)
+    consumer = OrderedConsumer(items.extend, max_item_count=4)
     numbers = iter(range(5000))
     lock = threading.Lock()
 
@@ -60,4 +60,4 @@ def test_threads_consume_every_item_in_order_with_a_bounded_queue():
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(add_and_consume, range(5000)))
     assert items == list(range(5000))
-    assert max(lags) <= 2
+    assert max(lags) < 4

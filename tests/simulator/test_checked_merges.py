@@ -166,6 +166,12 @@ def test_member_with_a_wrong_kernel_is_named_in_its_first_round(study_name, kind
 
 
 @pytest.mark.parametrize("kind", ["sum_kernel", "encoding_kernel"])
+def test_deferred_sample_names_a_member_with_a_wrong_kernel(monkeypatch, kind):
+    monkeypatch.setattr("swarmledger.round.checks.stage._MIN_DEFERRING_CHUNK_COUNT", 0)
+    test_member_with_a_wrong_kernel_is_named_in_its_first_round("int2", kind)
+
+
+@pytest.mark.parametrize("kind", ["sum_kernel", "encoding_kernel"])
 @pytest.mark.parametrize("study_name", ["lossless", "groups", "secure"])
 def test_member_with_a_wrong_kernel_owns_no_chunks_until_it_passes_the_self_test(study_name, kind):
     async def run_scenario(study):

@@ -12,7 +12,6 @@ import abc
 import asyncio
 import collections
 import functools
-import hashlib
 import itertools
 import operator
 import threading
@@ -26,6 +25,7 @@ from swarmledger.merge import native
 from swarmledger.merge.checksums import compute_checksums
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import Buffer
+from swarmledger.merge.sha256 import Sha256
 from swarmledger.runtime.pipeline import MAX_JOB_COUNT, OrderedConsumer
 from swarmledger.runtime.threads import Runtime
 
@@ -90,7 +90,7 @@ class BlockPipeline:
         self,
         source: BlockSource,
         first_data: bytes,
-        body_hash: "hashlib._Hash",
+        body_hash: Sha256,
         splitter: ChunkSplitter,
         encode_chunks: Callable[[dict[int, Buffer]], None],
     ) -> None:
@@ -99,8 +99,8 @@ class BlockPipeline:
         self._errors: list[Exception] = []
         self._hashed_blocks = collections.deque[tuple[Block, int]]()
         """Each block whose checksum is still to be compared after its hash."""
-        consume_block = functools.partial(_hash_queued_block, body_hash, self._hashed_blocks)
-        self._hasher = OrderedConsumer(consume_block, max(_MIN_UNHASHED_BLOCK_COUNT, source.max_job_count))
+        consume_blocks = functools.partial(_hash_queued_blocks, body_hash, self._hashed_blocks)
+        self._hasher = OrderedConsumer(consume_blocks, max(_MIN_UNHASHED_BLOCK_COUNT, source.max_job_count) + 1)
         self._splitter = splitter
         self._buffered_checksum = 0
         """That of the bytes that `splitter` holds of incomplete chunks."""
@@ -207,16 +207,11 @@ def _verify_checksum(buffers: Iterable[Buffer], expected_checksum: int) -> None:
         raise ChangedBlockError(f"a block of the update has the checksum {checksum}, expected {expected_checksum}")
 
 
-def _hash_queued_block(
-    body_hash: "hashlib._Hash", hashed_blocks: collections.deque[tuple[Block, int]], item: tuple[Block, int]
+def _hash_queued_blocks(
+    body_hash: Sha256, hashed_blocks: collections.deque[tuple[Block, int]], items: list[tuple[Block, int]]
 ) -> None:
-    hash_block(body_hash, item[0])
-    hashed_blocks.append(item)
-
-
-def hash_block(body_hash: "hashlib._Hash", block: Block) -> None:
-    for data in block:
-        body_hash.update(data)
+    body_hash.add_buffers(itertools.chain.from_iterable(block for block, _ in items))
+    hashed_blocks.extend(items)
 
 
 async def read_blocks(body: AsyncIterator[Buffer], min_byte_count: int) -> AsyncIterator[Block]:

@@ -8,7 +8,6 @@ limits a merge before the seal (`planning/prediction.py`).
 import abc
 import dataclasses
 import functools
-import hashlib
 import math
 import threading
 from collections.abc import AsyncIterator, Mapping
@@ -23,6 +22,7 @@ from swarmledger.merge.codecs.quantized import subtract_vector_distance
 from swarmledger.merge.manifest import hash_chunk, hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
+from swarmledger.merge.sha256 import Sha256
 from swarmledger.merge.unnoised import check_unnoised_tensors
 from swarmledger.merge.untrained import parse_untrained_tensors, restore_base_tensors
 from swarmledger.round.blocks import (
@@ -30,7 +30,6 @@ from swarmledger.round.blocks import (
     BlockSource,
     ChangedBlockError,
     StreamSource,
-    hash_block,
     read_blocks,
 )
 from swarmledger.round.checks.health import MismatchError
@@ -95,7 +94,7 @@ class Submission(abc.ABC):
         self._check = StageCheck(services.kernel_health)
         self._layout = store.files.layout
         self._runtime = runtime
-        self._body_hash = hashlib.sha256()
+        self._body_hash = Sha256()
         self._untrained_names = frozenset[str]()
         self._is_private = False
         self._digests: dict[int, bytes] = {}
@@ -115,7 +114,7 @@ class Submission(abc.ABC):
         """Return the unsigned header. Raises SchemaError as soon as the stream is found invalid."""
         layout, runtime = self._layout, self._runtime
         header, remainder = await _read_header(body)
-        self._body_hash.update(header)
+        self._body_hash.add_buffers([header])
         runs = await runtime.run_compute(len(header), lambda: layout.map_header(header[HEADER_PREFIX_BYTES:]))
         self._untrained_names = parse_untrained_tensors(layout, header)
         self._is_private = request.privacy is not None
@@ -188,7 +187,7 @@ class Submission(abc.ABC):
             signature=b"",
             round=request.round,
             base_model_hash=request.base_model_hash,
-            update_hash=self._body_hash.digest(),
+            update_hash=self._body_hash.finish_digest(),
             manifest_hash=hash_digests(self._digests),
             sample_count=request.sample_count,
             step_count=request.step_count,
@@ -242,10 +241,10 @@ def hash_digests(digests: Mapping[int, bytes]) -> bytes:
 
 async def hash_body(body: AsyncIterator[Buffer], runtime: Runtime) -> bytes:
     """Return the SHA-256 of a request body, which is computed in worker threads."""
-    body_hash = hashlib.sha256()
+    body_hash = Sha256()
     async for block in read_blocks(body, tuning.WORK_BATCH_BYTES):
-        await runtime.run_blocking(functools.partial(hash_block, body_hash, block))
-    return body_hash.digest()
+        await runtime.run_blocking(functools.partial(body_hash.add_buffers, block))
+    return body_hash.finish_digest()
 
 
 async def _read_header(body: AsyncIterator[Buffer]) -> tuple[bytes, bytes]:

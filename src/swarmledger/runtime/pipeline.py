@@ -6,7 +6,6 @@ dozens of links, so a thread with only one job would mostly wait. See journal/ro
 
 import asyncio
 import collections
-import queue
 import threading
 from collections.abc import AsyncGenerator, AsyncIterable, Callable, Coroutine
 from typing import Any, Generic, TypeVar
@@ -34,25 +33,32 @@ async def run_pipeline(jobs: AsyncIterable[Coroutine[Any, Any, ResultT]]) -> Asy
 
 
 class OrderedConsumer(Generic[ItemT]):
-    """Passes items to `consume` one at a time and in order, in the threads that add them.
+    """Passes items to `consume` in order, in the threads that add them, and in one thread at a time.
 
-    One thread consumes until no item is left, so `consume` never waits for another thread to wake up.
+    One thread consumes until no item is left, so `consume` never waits for another thread to wake up. A call gets the
+    queued items, up to half of `max_item_count`, so that the other half can be added meanwhile.
     """
 
-    def __init__(self, consume: Callable[[ItemT], None], max_item_count: int) -> None:
+    def __init__(self, consume: Callable[[list[ItemT]], None], max_item_count: int) -> None:
         self._consume = consume
-        self._items = queue.Queue[ItemT](max_item_count)
+        self._items = collections.deque[ItemT]()
+        self._max_batch_count = max(1, max_item_count // 2)
+        self._free_slots = threading.Semaphore(max_item_count)
         self._lock = threading.Lock()
 
     def add_item(self, item: ItemT) -> None:
-        """Wait while `max_item_count` items are queued. The caller must call `consume_items` afterwards."""
-        self._items.put(item)
+        """Wait while `max_item_count` items are unconsumed. The caller must call `consume_items` afterwards."""
+        self._free_slots.acquire()
+        self._items.append(item)
 
     def consume_items(self) -> None:
         """Return at once if another thread is consuming, because that thread takes all queued items."""
-        while not self._items.empty() and self._lock.acquire(blocking=False):
+        while self._items and self._lock.acquire(blocking=False):
             try:
-                while not self._items.empty():
-                    self._consume(self._items.get())
+                while item_count := min(len(self._items), self._max_batch_count):
+                    try:
+                        self._consume([self._items.popleft() for _ in range(item_count)])
+                    finally:
+                        self._free_slots.release(item_count)
             finally:
                 self._lock.release()

@@ -2,11 +2,11 @@
 
 import asyncio
 import functools
-import hashlib
 import threading
 from collections.abc import Callable, Iterator
 
 from swarmledger.merge.schema import Buffer
+from swarmledger.merge.sha256 import Sha256
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.pipeline import OrderedConsumer
 from swarmledger.runtime.tasks import Signal, run_until_first
@@ -15,7 +15,7 @@ from swarmledger.storage.ranges import advance_writeback, choose_batch_bytes, ch
 from swarmledger.transfer.decoding import DecodedChunks
 
 # The reading runs this far ahead of the SHA-256.
-_MAX_UNHASHED_BATCH_COUNT = 3
+_MAX_UNHASHED_BATCH_COUNT = 4
 # A job starts with at least this many batches, because starting it costs as much as hashing a small one.
 _MIN_JOB_BATCH_COUNT = 3
 
@@ -24,13 +24,13 @@ class _FileHash:
     """A method of `ModelAssembly` as the consumer would form a reference cycle, which keeps a pruned file open."""
 
     def __init__(self, header: bytes) -> None:
-        self.sha256 = hashlib.sha256(header)
+        self.sha256 = Sha256(header)
         self.chunk_count = 0
 
-    def add_batch(self, batch: tuple[int, Buffer]) -> None:
-        end_index, data = batch
-        self.sha256.update(data)
-        self.chunk_count = end_index
+    def add_batches(self, batches: list[tuple[int, Buffer]]) -> None:
+        """Each batch has its end index and its bytes."""
+        self.sha256.add_buffers(data for _, data in batches)
+        self.chunk_count = batches[-1][0]
 
 
 class ModelAssembly:
@@ -58,7 +58,7 @@ class ModelAssembly:
         self._read_count = 0
         self._read_lock = threading.Lock()
         self._file_hash = _FileHash(self._layout.header)
-        self._hasher = OrderedConsumer(self._file_hash.add_batch, _MAX_UNHASHED_BATCH_COUNT)
+        self._hasher = OrderedConsumer(self._file_hash.add_batches, _MAX_UNHASHED_BATCH_COUNT)
         self._record_chunks({})
 
     @property
@@ -89,7 +89,7 @@ class ModelAssembly:
             # It may have taken a write error, which a later fsync would then not report.
             await asyncio.shield(self._window_write)
         manifest = b"".join(self.digests[index] for index in range(self._layout.chunk_count))
-        return StoredModel(self._file_hash.sha256.digest(), manifest, self._content)
+        return StoredModel(self._file_hash.sha256.finish_digest(), manifest, self._content)
 
     async def _write_chunks(self, chunk_count: int, batches: Iterator[DecodedChunks]) -> None:
         def write_batch(chunks: DecodedChunks) -> dict[int, bytes]:

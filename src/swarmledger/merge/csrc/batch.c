@@ -254,6 +254,25 @@ static PyObject *call_copy_ranges(PyObject *module, PyObject *arguments) {
     return result;
 }
 
+/* Takes the addresses of OpenSSL's EVP_DigestUpdate and of a context, and a tuple of buffers. Returns its success. */
+static PyObject *call_update_digest(PyObject *module, PyObject *arguments) {
+    PyObject *tuple, *result = NULL;
+    unsigned long long function, context;
+    RangeList list = {0};
+    if (PyArg_ParseTuple(arguments, "KKO!", &function, &context, &PyTuple_Type, &tuple) &&
+        parse_ranges(&list, tuple, "y*")) {
+        int (*update)(void *, const void *, size_t) = (int (*)(void *, const void *, size_t))(uintptr_t)function;
+        int is_updated = 1;
+        Py_BEGIN_ALLOW_THREADS
+        for (Range *range = list.ranges; is_updated && range < list.ranges + list.count; range++)
+            is_updated = update((void *)(uintptr_t)context, range->buffer.buf, range->buffer.len);
+        Py_END_ALLOW_THREADS
+        result = PyBool_FromLong(is_updated);
+    }
+    release_ranges(&list);
+    return result;
+}
+
 /* Takes a size. Returns a bytearray with arbitrary contents. */
 static PyObject *call_allocate_buffer(PyObject *module, PyObject *arguments) {
     Py_ssize_t size;
@@ -265,6 +284,7 @@ static PyMethodDef methods[] = {
     {"copy_ranges", call_copy_ranges, METH_VARARGS, NULL},
     {"scan_buffers", call_scan_buffers, METH_VARARGS, NULL},
     {"copy_and_sum", call_copy_and_sum, METH_VARARGS, NULL},
+    {"update_digest", call_update_digest, METH_VARARGS, NULL},
     {"xor_buffers", call_xor_buffers, METH_VARARGS, NULL},
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"write_ranges", call_write_ranges, METH_VARARGS, NULL},
