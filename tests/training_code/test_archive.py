@@ -74,7 +74,8 @@ def test_unpacked_files_give_the_same_archive(tmp_path_factory, files):
         ([{"type": tarfile.CHRTYPE}], "special file"),
         ([{"type": tarfile.FIFOTYPE}], "special file"),
         ([{"pax_headers": {"path": "../file"}}], "'..' component"),
-        ([{"pax_headers": {"size": "-512"}}], "size|no uncompressed tar"),
+        # The message depends on the patch level of `tarfile`.
+        ([{"pax_headers": {"size": "-512"}}], "size|no uncompressed tar|damaged header"),
         ([{"pax_headers": {"size": str(2**40)}}], "invalid size"),
         ([{"pax_headers": {"GNU.sparse.map": "0,1", "GNU.sparse.size": str(2**40)}}], "special file"),
         ([], "no files"),
