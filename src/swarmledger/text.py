@@ -52,8 +52,7 @@ def format_change(change: Mapping[str, Any]) -> str:
         return str(change["type"])
     replacement = f" by {change['replacement']}" if "replacement" in change else ""
     site = f" as site {change['site_id']}" if "site_id" in change else ""
-    role = f" {change['role']}" if "role" in change else ""
-    return f"{change['type']}{role} {change['member']}{replacement} ({change['fingerprint']}){site}"
+    return f"{change['type'].replace('_', ' ')} {change['member']}{replacement} ({change['fingerprint']}){site}"
 
 
 def format_evaluator_refusal(name: str) -> str:

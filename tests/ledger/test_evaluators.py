@@ -71,7 +71,7 @@ def test_entry_that_lowers_the_majority_admits_and_shows_the_evaluator():
     committed = study.certify_entry(entry)
     study.commit_entry(entry)
     assert study.keys[5] in study.state.evaluators
-    assert [item.get("role") for item in describe_entry(study.history, committed)["changes"]] == ["evaluator", None]
+    assert [item["type"] for item in describe_entry(study.history, committed)["changes"]] == ["add_evaluator", "remove"]
 
 
 def test_evaluator_signs_only_its_own_scores():

@@ -262,7 +262,9 @@ def _print_summary(summary: dict[str, Any], as_json: bool, conclusion: str) -> N
     for name, statistic in summary.get("statistics", {}).items():
         print_line(f"The statistic {name!r} has the totals of {len(statistic['members'])} sites.")
     for model in summary.get("published_models", ()):
-        print_line(f"{model['publisher']} published {model['name']!r}, which {len(model['evaluations'])} sites scored.")
+        evaluators = f" and {len(model['evaluator_scores'])} evaluators" if "evaluator_scores" in model else ""
+        scorers = f"{len(model['evaluations'])} sites{evaluators}"
+        print_line(f"{model['publisher']} published {model['name']!r}, which {scorers} scored.")
     print_privacy(summary.get("privacy"))
     if evaluations := summary.get("evaluations"):
         rows = [row for evaluation in evaluations for row in format_score_rows(evaluation)]

@@ -132,9 +132,9 @@ def describe_change(change: Change) -> dict[str, Any]:
             fingerprint = format_fingerprint(member.key)
             return {"type": "replace", "member": name, "replacement": member.name, "fingerprint": fingerprint, **site}
         case AddEvaluator(member):
-            return describe_change(AddMember(member)) | {"role": "evaluator"}
+            return describe_change(AddMember(member)) | {"type": "add_evaluator"}
         case RemoveEvaluator(name, key):
-            return describe_change(RemoveMember(name, key)) | {"role": "evaluator"}
+            return describe_change(RemoveMember(name, key)) | {"type": "remove_evaluator"}
         case SetSettings(values):
             return {"type": "set", "settings": values}
         case Revert(round_number, model_hash):
