@@ -6,14 +6,19 @@ Usage: python -m experiments.approval_time FOUNDER_COUNT JOINER_COUNT idle|busy|
 update as soon as it has the previous model. `evaluations` alternates such rounds with and without a score of each site.
 """
 
+import collections
 import contextlib
+import datetime
 import itertools
+import logging
 import multiprocessing
+import os
+import re
 import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -30,7 +35,9 @@ from swarmledger import Client
 _BASE_PORT = 10000
 _PARAMETER_COUNT = 1_000_000
 _TRAINER_PROCESS_COUNT = 16
-_EVALUATION_ROUNDS = (3, 5, 7)
+_EVALUATION_ROUNDS = (3, 5)
+_LEADER_LINE = re.compile(r"^(\S+ \S+) DEBUG round \d+: (leading|sealed|decided|batched)(?: (\d+))?", re.MULTILINE)
+_WARNING_LINE = re.compile(r"^(\S+ \S+) (?:WARNING|ERROR) (.*)", re.MULTILINE)
 
 
 def create_joiner(study: StudyDirectory, founder: Site, index: int) -> Site:
@@ -42,6 +49,7 @@ def create_joiner(study: StudyDirectory, founder: Site, index: int) -> Site:
 
 
 def run_trainers(paths: Sequence[Path], evaluation_rounds: Sequence[int]) -> None:
+    logging.disable()
     step = np.random.default_rng().standard_normal(_PARAMETER_COUNT, np.float32) / 100
 
     def train_site(path: Path) -> None:
@@ -59,22 +67,43 @@ def get_committed_round(site: Site) -> int:
     return wait_until(lambda: site.request("GET", "/v1/status", timeout_seconds=60), "a status")["committed_round"]
 
 
+def summarize_messages(messages: Iterable[str]) -> str:
+    counts = collections.Counter(re.sub(r"(site-)?\d+(, site-\d+)*", "N", message)[:45] for message in messages)
+    return "; ".join(f"{count} x {message}" for message, count in counts.most_common(2))
+
+
+def read_events(directory: Path, pattern: re.Pattern[str], start_time: float) -> list[tuple]:
+    """Return the groups of the matching log lines since the Unix time `start_time`, each after its offset."""
+    matches = (match for path in directory.glob("*/peer.log") for match in pattern.findall(path.read_text()))
+    events = ((datetime.datetime.fromisoformat(stamp).timestamp() - start_time, *rest) for stamp, *rest in matches)
+    return sorted(event for event in events if event[0] >= 0)
+
+
+def print_leader_events(directory: Path, start_time: float) -> None:
+    events = read_events(directory, _LEADER_LINE, start_time)
+    print(" ", *(f"{phase[0]}{count}@{seconds:.0f}" for seconds, phase, count in events[:40]), flush=True)
+    if warnings := summarize_messages(message for _, message in read_events(directory, _WARNING_LINE, start_time)):
+        print(" ", warnings, flush=True)
+
+
 def measure_step(name: str, proposer: Site, bodies: list[dict], is_applied: Callable[[], bool]) -> None:
     def post_proposal(body: dict) -> None:
         wait_until(lambda: proposer.request("POST", "/v1/proposals", body, 60), "a proposal", 120)
 
-    start_time = time.monotonic()
-    post_proposal(bodies[0])
-    first_seconds = time.monotonic() - start_time
+    start_time = time.time()
     with ThreadPoolExecutor(len(bodies)) as executor:
-        list(executor.map(post_proposal, bodies[1:]))
-    print(f"{name}: first proposal {first_seconds:.1f} s, all {time.monotonic() - start_time:.1f} s", flush=True)
-    first_round, start_time = get_committed_round(proposer), time.monotonic()
-    approved_count = run_json_command("cluster", "approve", proposer.path.parent, "--all")["approved_count"]
-    print(f"{name}: {approved_count} approvals in {time.monotonic() - start_time:.1f} s", flush=True)
-    wait_until(is_applied, name, 120, poll_seconds=0.5)
-    entry_count = get_committed_round(proposer) - first_round
-    print(f"{name}: applied within {time.monotonic() - start_time:.0f} s and {entry_count} entries", flush=True)
+        list(executor.map(post_proposal, bodies))
+    print(f"{name}: proposed in {time.time() - start_time:.1f} s", end=", ", flush=True)
+    first_round, start_time, directory = get_committed_round(proposer), time.time(), proposer.path.parent
+    try:
+        result = run_json_command("cluster", "approve", directory, "--all")
+        failures = summarize_messages(result["failures"].values())
+        print(f"{result['approved_count']} approvals in {time.time() - start_time:.1f} s {failures}", end=", ")
+        wait_until(is_applied, name, 120, poll_seconds=0.5)
+        entry_count = get_committed_round(proposer) - first_round
+        print(f"applied within {time.time() - start_time:.0f} s and {entry_count} entries", flush=True)
+    finally:
+        print_leader_events(directory, start_time)
 
 
 def measure_approvals(proposer: Site, joiners: Sequence[Site]) -> None:
@@ -95,16 +124,19 @@ def measure_rounds(site: Site) -> None:
         times = psutil.cpu_times()
         return time.monotonic(), times.user + times.system + times.softirq
 
+    start_time = time.time()
     rounds = range(1, max(_EVALUATION_ROUNDS) + 2)
     for number, (start, end) in zip(rounds[1:], itertools.pairwise(map(wait_for_commit, rounds)), strict=True):
         kind = "with" if number in _EVALUATION_ROUNDS else "without"
         print(
             f"round {number} {kind} evaluations: {end[0] - start[0]:.1f} s, {end[1] - start[1]:.0f} CPU s", flush=True
         )
+    print_leader_events(site.path.parent, start_time)
 
 
 def run_experiment(founder_count: int, joiner_count: int, mode: str) -> None:
     raise_open_file_limit()
+    os.environ["SWARMLEDGER_LOG_LEVEL"] = "DEBUG"
     with contextlib.ExitStack() as stack:
         study = StudyDirectory(Path(stack.enter_context(tempfile.TemporaryDirectory())))
         # Joiners have no trainers, so rounds end at their deadlines.

@@ -152,6 +152,7 @@ class Leader:
                 self._actions.append(Call(holders[0], AcceptedValueRequest()))
         elif value := self.builder.build_value(deadline, now):
             self._proposer.propose_value(value)
+            log_phase(value.round, f"batched {len(value.commands)} commands")
             log_phase(value.round, "proposed")
         elif reason := self.builder.planner.plan.resignation_reason:
             self.resignation_reason = reason
