@@ -288,8 +288,10 @@ COMMAND_GAP_SECONDS_PER_MEMBER = 0.0003
 MAX_COMMAND_DELAY_SECONDS_PER_MEMBER = 0.005
 # While a list is sealed, commands wait this long for its entry. A decision in flight would delay that entry.
 SEALED_COMMAND_DELAY_TIMEOUTS = 0.5
-# A command waits while the members vote on an entry, which needs their downloads. The client's timeout is 30 s.
+# A command waits while the members vote on an entry, which needs their downloads.
 MIN_COMMAND_TIMEOUT_SECONDS = 20.0
+# This many commits without a command restart its timeout: the one in flight, and one that precedes its resending.
+MAX_MISSED_COMMIT_COUNT = 2
 MAX_BATCH_COMMAND_COUNT = 64
 MAX_DECISION_COMMAND_BYTES = MIB
 # These bound the size of an entry, which repeats its round's decisions. A paused round that reaches one ends.

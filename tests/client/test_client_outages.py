@@ -6,8 +6,10 @@ import subprocess
 import sys
 
 import pytest
+from click.testing import CliRunner
 
 from swarmledger import Client
+from swarmledger.cli.main import root_command
 from swarmledger.client import client as client_module
 from swarmledger.client import model, presence, update
 from swarmledger.client.http import PeerUnreachableError
@@ -71,6 +73,13 @@ def test_timeout_limits_a_call_to_a_paused_peer(peer, monkeypatch):
     ):
         with pytest.raises(PeerUnreachableError):
             call()
+
+
+def test_commands_outlast_the_default_timeout(peer, monkeypatch):
+    monkeypatch.setattr(client_module.ApiConnection.request_json, "__defaults__", (None, 1e-6))
+    Client(peer.path).submit_evaluation(0, {"auc": 1}, timeout_seconds=20)
+    for words in (["study", "pause", str(peer.path)], ["cluster", "approve", str(peer.path.parent), "--all"]):
+        CliRunner().invoke(root_command, words, catch_exceptions=False)
 
 
 def test_exception_in_the_first_task_loses_the_trainer(peer):

@@ -30,8 +30,6 @@ from swarmledger.site.founding import create_consortium_genesis, create_genesis
 from swarmledger.site.model_file import ModelFile
 from swarmledger.site.study_file import read_consortium_settings, read_study_settings
 
-# On a machine that the rounds of 1,000 peers saturate, a decision can take longer than the default timeout.
-_APPROVAL_TIMEOUT_SECONDS = 120
 _RESERVED_FILE_COUNT = 16
 
 _directory_argument = click.argument("directory", metavar="DIR", type=DIRECTORY)
@@ -131,9 +129,7 @@ def approve_on_cluster(
 
     def request_approval(site_directory: Path) -> str | None:
         try:
-            response = ApiConnection.from_site(site_directory).request_json(
-                "POST", path, None, _APPROVAL_TIMEOUT_SECONDS
-            )
+            response = ApiConnection.from_site(site_directory).request_command("POST", path)
             skipped_ids.update(response.get("skipped_proposal_ids", ()))
         except SwarmLedgerError as error:
             return str(error)

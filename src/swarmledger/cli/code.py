@@ -167,12 +167,12 @@ def propose_code(study_directory: Path, code_directory: Path, command_line: str 
     response: dict[str, Any] = {"proposal_id": None, "state": "applied"}
     if same := next((item for item in proposed if item["hash"] == code_hash), None):
         # A second signature would be a second, contradicting proposal.
-        response = study.connection.request_json("POST", f"/v1/proposals/{same['proposal_id']}/approve")
+        response = study.connection.request_command("POST", f"/v1/proposals/{same['proposal_id']}/approve")
     elif current is None or current["hash"] != code_hash:
         genesis = study.site.read_genesis()
         scope = get_signature_scope(genesis, hash_value(genesis))
         values = {"code": msgspec.to_builtins(sign_code(code, study.site.read_private_key(), scope, study.name))}
-        response = study.connection.request_json("POST", "/v1/proposals", {"type": "set", "settings": values})
+        response = study.connection.request_command("POST", "/v1/proposals", {"type": "set", "settings": values})
     study.approvals.approve_code(code, archive, study.name)
     _notify_peer(study)
     _wait_for_copies(study.connection, path)

@@ -236,10 +236,10 @@ def _propose_admission(
 
 
 def _propose_change(site_directory: Path, change: dict[str, Any], as_json: bool) -> None:
-    print_proposal(ApiConnection.from_site(site_directory).request_json("POST", "/v1/proposals", change), as_json)
+    print_proposal(ApiConnection.from_site(site_directory).request_command("POST", "/v1/proposals", change), as_json)
 
 
 def _post_decision(site_directory: Path, proposal_id: str, decision: str) -> Any:
-    return ApiConnection.from_site(site_directory).request_json(
+    return ApiConnection.from_site(site_directory).request_command(
         "POST", f"/v1/proposals/{parse_proposal_id(proposal_id)}/{decision}"
     )

@@ -81,7 +81,7 @@ def publish_command(
 def retract_command(study_directory: Path, name: str, as_json: bool) -> None:
     """Let the members delete a model that this site has published. Its scores stay."""
     connection = ApiConnection.from_site(study_directory)
-    result = connection.request_json("DELETE", format_model_path(name))
+    result = connection.request_command("DELETE", format_model_path(name))
     print_result(result, as_json, f"Retracted {name!r}.")
 
 

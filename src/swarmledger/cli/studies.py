@@ -163,7 +163,7 @@ def _post_study_request(study_directory: Path, action: str, body: object = None)
     if not study.config.is_consortium_study:
         raise SwarmLedgerError(f"{study_directory} is no study of a consortium; pass SITE_DIR/studies/NAME")
     path = f"/v1/studies/{quote(study.read_genesis().settings.name, safe='')}/{action}"
-    return ApiConnection.from_site(study.root_path).request_json("POST", path, body)
+    return ApiConnection.from_site(study.root_path).request_command("POST", path, body)
 
 
 def _describe_directory(path: Path) -> dict[str, Any]:

@@ -305,7 +305,7 @@ class Client:
         while not self.dry_run:
             try:
                 connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
-                connection.request_json("PUT", f"{model_path}/evaluation", evaluation)
+                connection.request_command("PUT", f"{model_path}/evaluation", evaluation)
                 return
             except SwarmLedgerError as error:
                 backoff.handle_error(error)

@@ -26,6 +26,8 @@ from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import read_token, read_toml
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
+# The peer's own timeout for a command grows with the member count and the load, and its error names the cause.
+COMMAND_TIMEOUT_SECONDS = 300.0
 URL_VARIABLE = "SWARMLEDGER_URL"
 TOKEN_FILE_VARIABLE = "SWARMLEDGER_TOKEN_FILE"
 # A peer on [::] also accepts IPv4, and some machines have no ::1.
@@ -117,6 +119,10 @@ class ApiConnection:
         headers = {} if body is None else {"Content-Type": "application/json", "Content-Length": str(len(content))}
         with self.open_response(method, path, headers, [content], timeout_seconds) as response:
             return self.read_json(response)
+
+    def request_command(self, method: str, path: str, body: object | None = None) -> Any:
+        """Like `request_json`, for a request that the peer answers after the members have committed its command."""
+        return self.request_json(method, path, body, COMMAND_TIMEOUT_SECONDS)
 
     def read_json(self, response: http.client.HTTPResponse) -> Any:
         content = response.read()

@@ -46,7 +46,7 @@ def send_submission(connection: ApiConnection, name: str, body: dict[str, Any], 
     backoff = Backoff(timeout_seconds)
     while True:
         try:
-            connection.limit_timeouts(backoff.attempt_timeout_seconds).request_json("PUT", _format_path(name), body)
+            connection.limit_timeouts(backoff.attempt_timeout_seconds).request_command("PUT", _format_path(name), body)
             return
         except SwarmLedgerError as error:
             backoff.handle_error(error)

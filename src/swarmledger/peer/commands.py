@@ -32,6 +32,8 @@ OperationFactory = Callable[[StudyState], Operation]
 class _Request:
     create_operation: OperationFactory
     is_import: bool
+    waiting_since: float
+    missed_commit_count: int = 0
     is_committed: bool = False
     handover: tuple[Position, float] | None = None
     """If the command's entry changes the members, the position after it, and the time of its commit."""
@@ -60,14 +62,14 @@ class CommandSubmitter:
         is_import: bool = False,
     ) -> None:
         """Return once a majority of the members has the command, or `is_obsolete`. After an error it may commit."""
-        request, started_at = _Request(create_operation, is_import), self._get_time()
+        request = _Request(create_operation, is_import, self._get_time())
         self._requests[request] = None
         self._stepper.wake()
         try:
             while not await self._stepper.wait_until(
                 lambda: self._is_durable(request) or is_obsolete() or request.error, self._replica.detector.tick_seconds
             ):
-                self._check_timeout(self._get_time() - started_at)
+                self._check_timeout(self._get_time() - request.waiting_since)
         finally:
             self._requests.pop(request, None)
         if request.error is not None and not is_obsolete():
@@ -81,11 +83,15 @@ class CommandSubmitter:
             commands = value.list_commands() if isinstance(value, Entry) else value.commands
             signatures = {command.signature for command in commands}
             for request in [request for request, command in self._batch.items() if command.signature in signatures]:
-                request.is_committed = True
+                request.is_committed, request.waiting_since = True, self._get_time()
                 if isinstance(value, Entry) and value.changes_members:
                     request.handover = (value.round + 1, 0), self._get_time()
                 del self._batch[request]
                 self._requests.pop(request, None)
+        for request in self._requests:
+            request.missed_commit_count += 1
+            if request.missed_commit_count <= tuning.MAX_MISSED_COMMIT_COUNT:
+                request.waiting_since = self._get_time()
 
     def send_batch(self) -> None:
         """Call this in each step."""
