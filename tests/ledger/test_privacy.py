@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swarmledger.api.privacy import parse_declaration
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.commands.model_records import PublishModel, ScoreModel
-from swarmledger.ledger.commands.privacy import MAX_MECHANISM_COUNT, add_reservation, find_account
+from swarmledger.ledger.commands.privacy import MAX_MECHANISM_COUNT, add_reservation, describe_privacy, find_account
 from swarmledger.ledger.commands.privacy_records import NoisySteps, PrivacyAccount, ReserveSteps
 from swarmledger.ledger.commands.records import Evaluate
 from swarmledger.ledger.commands.statistic_records import AddStatistic
@@ -96,6 +96,27 @@ def test_spending_follows_a_site_to_its_next_keys():
     study.commit_change(AddMember(replace(records[6], name=name), site_id=keys[6]))
     study.commit_change(AddMember(records[7]))
     assert [get_spending(study, index) for index in (5, 6, 7)] == [(2.0, 20), (2.0, 20), (0.0, 0)]
+
+
+@pytest.mark.parametrize("returns_in_successor", [False, True])
+def test_site_that_returns_to_its_first_name_keeps_the_spending_under_its_second(returns_in_successor):
+    study = Study(privacy=BUDGET)
+    records, keys, name = study.records, study.keys, study.records[2].name
+    reserve_steps(study, 2, 10, 1.0)
+    study.commit_change(ReplaceMember(name, keys[2], records[3]))
+    reserve_steps(study, 3, 30, 4.0, "b" * 16)
+    sites = describe_privacy(study.state.settings.privacy, study.state.command_state.privacy_accounts)["sites"]
+    assert [(site["member"], site["epsilon"]) for site in sites[2:]] == [(name, 4.0), (records[3].name, 4.0)]
+    returned = replace(records[4], name=name)
+    if returns_in_successor:
+        study.commit_change(SetLifecycle("finish"))
+        genesis = inherit_spending(study.state, replace(study.genesis, founders=(*records[:2], returned)))
+        state = create_initial_state(parse_genesis(json.loads(json.dumps(format_genesis(genesis)))))
+    else:
+        study.commit_change(ReplaceMember(records[3].name, keys[3], returned, keys[2]))
+        state = study.state
+    account = find_account(state.command_state.privacy_accounts, returned.key)
+    assert (account.epsilon, account.totals[0].step_count) == (4.0, 40)
 
 
 @pytest.mark.parametrize("values", [{"privacy": None}, {"privacy.epsilon": 9}, {"privacy": BUDGET | {"data_set": "b"}}])

@@ -99,6 +99,7 @@ class _AccountDocument(msgspec.Struct):
     keys: Annotated[list[str], msgspec.Meta(min_length=1)]
     epsilon: Annotated[float, msgspec.Meta(ge=0)]
     totals: tuple[NoisySteps, ...]
+    other_names: tuple[tuple[str, str], ...] = ()
 
 
 class _GenesisDocument(_VersionedDocument):
@@ -217,12 +218,14 @@ def _create_predecessor(fields: _PredecessorDocument) -> Predecessor:
 
 def _format_account(account: PrivacyAccount) -> Any:
     keys = [key.hex() for key in account.keys]
-    return msgspec.to_builtins(_AccountDocument(account.member_name, keys, account.epsilon, account.totals))
+    names = tuple((name, key.hex()) for name, key in account.other_names)
+    return msgspec.to_builtins(_AccountDocument(account.member_name, keys, account.epsilon, account.totals, names))
 
 
 def _create_account(fields: _AccountDocument) -> PrivacyAccount:
     keys = tuple(_parse_hex(f"a key of the account {fields.member_name!r}", key, KEY_SIZE) for key in fields.keys)
-    return PrivacyAccount(fields.member_name, keys, fields.epsilon, fields.totals)
+    names = tuple((name, _parse_hex(f"the key of {name!r}", key, KEY_SIZE)) for name, key in fields.other_names)
+    return PrivacyAccount(fields.member_name, keys, fields.epsilon, fields.totals, other_names=names)
 
 
 def _create_origin(fields: _OriginDocument) -> StudyOrigin:

@@ -106,33 +106,39 @@ def admit_members(accounts: PrivacyAccounts, changes: Iterable[JoinChange]) -> P
     """Give each admitted key an account. In doubt it gets earlier spending, which is the safe error.
 
     A key continues the account of itself, of its `site_id` or of its name. A replacement under another name may be the
-    same site, so it starts with a copy of the replaced member's.
+    same site, so it continues the replaced member's. With a copy, the site could spend the remainder under each name.
     """
     result = list(accounts)
     key_indices = {key: index for index, account in enumerate(result) for key in account.keys}
-    name_indices = {account.member_name: index for index, account in enumerate(result)}
+    name_indices = {name: index for index, account in enumerate(result) for name, _ in account.other_names}
+    name_indices |= {account.member_name: index for index, account in enumerate(result)}
     for change in changes:
         key, name = change.member.key, change.member.name
-        if (index := key_indices.get(key, key_indices.get(change.site_id, name_indices.get(name)))) is None:
-            index, account = len(result), PrivacyAccount(name, ())
-            if isinstance(change, ReplaceMember):
-                account = replace(result[key_indices[change.key]], keys=(), runs=())
-            result.append(account)
+        default_index = key_indices[change.key] if isinstance(change, ReplaceMember) else len(result)
+        index = key_indices.get(key, key_indices.get(change.site_id, name_indices.get(name, default_index)))
+        if index == len(result):
+            result.append(PrivacyAccount(name, (key,)))
         keys = (*(item for item in result[index].keys if item != key), key)
-        result[index] = replace(result[index], member_name=name, keys=keys)
+        other_names = tuple(item for item in _list_names(result[index]) if item[0] != name)
+        result[index] = replace(result[index], member_name=name, keys=keys, other_names=other_names)
         key_indices[key] = name_indices[name] = index
     return tuple(result)
 
 
+def _list_names(account: PrivacyAccount) -> list[tuple[str, Key]]:
+    return [*account.other_names, (account.member_name, account.keys[-1])]
+
+
 def describe_privacy(budget: PrivacyBudget, accounts: PrivacyAccounts) -> dict[str, Any]:
-    """`sites` includes the former members."""
+    """`sites` includes the former members, and has an account once for each of its names."""
     sites = [
         {
-            "member": account.member_name,
-            "fingerprint": format_fingerprint(account.keys[-1]),
+            "member": name,
+            "fingerprint": format_fingerprint(key),
             "epsilon": account.epsilon,
             "steps": [msgspec.structs.asdict(steps) for steps in account.totals],
         }
         for account in accounts
+        for name, key in _list_names(account)
     ]
     return msgspec.structs.asdict(budget) | {"sites": sites}

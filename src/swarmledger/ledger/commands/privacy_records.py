@@ -61,6 +61,8 @@ class PrivacyAccount(Record, frozen=True):
     """The reservations of the newest runs. `totals` includes them."""
     changed_round: int = 0
     """The round whose entry has the last reservation, which may be the open round."""
+    other_names: tuple[tuple[str, Key], ...] = ()
+    """The earlier values of `member_name`, each with its last key."""
 
 
 PrivacyAccounts = tuple[PrivacyAccount, ...]
