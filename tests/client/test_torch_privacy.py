@@ -162,6 +162,21 @@ def test_other_modes_of_opacus_train(peer, options):
     assert peer.get_entry(trainer.callback.model_round)["updates"][0]["step_count"] == 2
 
 
+def test_noise_and_samples_do_not_depend_on_the_global_seed(peer):
+    """Hugging Face's Trainer sets the seed 42 by default."""
+    samples, noises = [], []
+    for _ in range(2):
+        trainer = Trainer()
+        trainer.begin_training(peer.path, sync_frequency=2)
+        torch.manual_seed(42)
+        samples.append(next(iter(trainer.loader.batch_sampler)))
+        (0 * trainer.model(torch.zeros(1, 4))).sum().backward()
+        trainer.optimizer.step()
+        noises.append(trainer.module[0].weight.grad.tolist())
+        trainer.callback.close()
+    assert samples[0] != samples[1] and noises[0] != noises[1]
+
+
 def test_callback_refuses_training_without_opacus_poisson_sampling_or_with_metrics(peer):
     with pytest.raises(SwarmLedgerError, match="exactly one Opacus optimizer"):
         SwarmCallback(create_model(), peer.path, sample_count=400).on_train_begin()

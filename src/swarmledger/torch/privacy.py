@@ -10,6 +10,7 @@ attaches holds the sampling rate. Classes are matched by name, so that Opacus ne
 
 import gc
 import inspect
+import secrets
 import weakref
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -64,7 +65,9 @@ class PrivacyMonitor:
         self.release()
         optimizer = self._optimizer = _find_private_optimizer(self._module, optimizers)
         accountant_hook = optimizer.step_hook
-        self._sampling_rate = _get_sampling_rate(accountant_hook)
+        loaders = [item for item in find_instances(DataLoader) if "DPDataLoader" in get_class_names(item)]
+        self._sampling_rate = _get_sampling_rate(accountant_hook, loaders)
+        _seed_generators(optimizer, loaders)
         self._batch_norms = {name: item for name, item in self._module.named_modules() if isinstance(item, _BatchNorm)}
 
         def handle_noise(optimizer: Any) -> None:
@@ -193,7 +196,26 @@ def _find_private_optimizer(module: torch.nn.Module, optimizers: Sequence[Optimi
     return found[0]
 
 
-def _get_sampling_rate(accountant_hook: Callable[[Any], None] | None) -> float:
+def _seed_generators(optimizer: Any, loaders: Sequence[Any]) -> None:
+    """Draw the noise and the samples from generators that the operating system seeds, unless they have their own.
+
+    Other members can know the global seed: Hugging Face's Trainer sets it to 42 by default.
+    """
+
+    def create_generator(device: torch.device | str) -> torch.Generator:
+        return torch.Generator(device).manual_seed(secrets.randbits(64))
+
+    if optimizer.generator is None:
+        if len(devices := {parameter.device for parameter in optimizer.params}) == 1:
+            optimizer.generator = create_generator(*devices)
+        else:
+            # Opacus takes one generator, which serves one device.
+            torch.seed()
+    for sampler in (loader.batch_sampler for loader in loaders):
+        sampler.generator = sampler.generator or create_generator("cpu")
+
+
+def _get_sampling_rate(accountant_hook: Callable[[Any], None] | None, loaders: Sequence[Any]) -> float:
     """Return the rate of Opacus's own accountant. It rounds the number of batches down, so it is an upper bound."""
     variables = inspect.getclosurevars(accountant_hook).nonlocals if inspect.isfunction(accountant_hook) else {}
     if (rate := variables.get("sample_rate")) is None:
@@ -201,7 +223,6 @@ def _get_sampling_rate(accountant_hook: Callable[[Any], None] | None) -> float:
             "a study with [privacy] reads the sampling rate from the accountant's step hook, which this DPOptimizer "
             "lacks; create it with PrivacyEngine.make_private, and do not replace that hook"
         )
-    loaders = [item for item in find_instances(DataLoader) if "DPDataLoader" in get_class_names(item)]
     if not any(loader.sample_rate <= rate for loader in loaders):
         raise SwarmLedgerError(
             f"a study with [privacy] needs Poisson sampling, but no DPDataLoader samples at {rate:g} or less; "
