@@ -21,7 +21,10 @@ SCORES = np.random.default_rng(0).normal(1.5 * LABELS)
 
 @pytest.fixture(scope="module")
 def site_path(tmp_path_factory):
-    """Return a stopped site with a sweep of two folds by two seeds. Only the folds of seed 0 have run."""
+    """Return a stopped site with a sweep of two folds by two seeds. Only the folds of seed 0 have run.
+
+    In a second sweep, the fold `undone-1` has reverted round 1.
+    """
     consortium = Consortium(tmp_path_factory.mktemp("report") / "consortium", 3)
     try:
         consortium.start()
@@ -49,6 +52,18 @@ def site_path(tmp_path_factory):
             for name in ("test", "rare")[: 2 - fold]:
                 Client(study[0].path).get_statistics(name)
         wait_until(lambda: Client(studies[0][0].path).list_published_models()[0]["evaluations"][2:], "three scores")
+        proposal_id = consortium.propose_study(
+            "undone", "--sweep", "training.fold=0,1", close_early=True, min_updates=3
+        )
+        consortium.approve_proposal(proposal_id, consortium.peers[1:])
+        for fold in (0, 1):
+            study = consortium.get_study(f"undone-{fold}")
+            for task in [next(Client(peer.path).iter_tasks()) for peer in study]:
+                task.submit({name: values + 1 for name, values in task.weights.items()}, sample_count=100)
+            study.wait_for_round(1)
+        for peer in study[:2]:
+            run_command("study", "revert", peer.path, "--round", 0)
+        study.wait_for_round(2)
     finally:
         consortium.close()
     return consortium[0].path
@@ -103,6 +118,17 @@ def test_missing_fold_gives_no_mean(site_path, cli):
     shutil.copytree(site_path / "studies/cv-0-0", "other/studies/cv-0-0")
     report = cli.get_json("report", "other/studies/cv-0-0")
     assert report["folds"] is None and "cannot read the whole sweep" in report["notes"][0]
+
+
+def test_reverted_model_of_another_fold_is_named(site_path, cli):
+    notes = cli.get_json("report", site_path / "studies/undone-0", "--round", 1)["notes"]
+    assert [note for note in notes if "reverted" in note] == [
+        "The fold 'undone-1' is in the means over the folds. Round 2 reverted this model: the study did not continue "
+        "from it."
+    ]
+    assert not any(
+        "reverted" in note for note in cli.get_json("report", site_path / "studies/undone-0", "--round", 0)["notes"]
+    )
 
 
 def test_invalid_arguments_name_their_cause(site_path, cli):

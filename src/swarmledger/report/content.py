@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from swarmledger.ledger.commands.privacy import describe_privacy
-from swarmledger.report.folds import collect_folds, select_round
+from swarmledger.report.folds import collect_folds, list_model_warnings, select_round
 from swarmledger.report.pooled import collect_statistics
 from swarmledger.report.records import Report
 from swarmledger.report.rounds import summarize_rounds
@@ -12,11 +12,8 @@ from swarmledger.site.reader import SiteReader
 
 
 def create_report(reader: SiteReader, round_number: int | None, min_count: int, fold_key: str | None) -> Report:
-    history, model_round, notes = reader.history, select_round(reader, round_number), list[str]()
-    if reader.fork is not None:
-        notes.append(f"The ledger has forked, and other sites may have other results: {reader.fork.describe()}")
-    if reverting_round := history.scoreboard.find_reverting_round(model_round):
-        notes.append(f"Round {reverting_round} reverted this model: the study did not continue from it.")
+    history, model_round = reader.history, select_round(reader, round_number)
+    notes = list_model_warnings(reader, model_round)
     scores = collect_score_cells(reader, model_round)
     if (budget := history.state.settings.privacy) is not None:
         notes.append("Omitted: scores and statistics, which a study with a privacy budget refuses.")

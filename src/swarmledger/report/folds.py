@@ -42,12 +42,16 @@ def collect_folds(
         raise SwarmLedgerError(f"--fold-key {fold_key} selects no other study than this one: {hint}")
     folds = [Fold(name, None) for name, keys in changed_keys.items() if keys <= {fold_key}]
     values: dict[ScoreKey, list[float | None]] = {}
+    own_name = site.read_genesis().settings.name
     for index, fold in enumerate(folds):
+        fold_site = Site(site.root_path / STUDIES_NAME / fold.study)
         try:
-            fold.round, cells = _read_fold(Site(site.root_path / STUDIES_NAME / fold.study), round_number, min_count)
+            fold.round, cells, warnings = _read_fold(fold_site, round_number, min_count)
         except SwarmLedgerError as error:
             notes.append(f"Omitted: the fold {fold.study!r}, and so every mean over the folds: {error}.")
             continue
+        if fold.study != own_name:
+            notes += (f"The fold {fold.study!r} is in the means over the folds. {warning}" for warning in warnings)
         for cell in cells:
             key = ScoreKey(cell.model, cell.source, cell.metric, cell.scope, cell.site)
             values.setdefault(key, [None] * len(folds))[index] = cell.value
@@ -75,12 +79,26 @@ def _compare_sweep(site: Site) -> dict[str, set[str]]:
     return changed_keys
 
 
-def _read_fold(site: Site, round_number: int | None, min_count: int) -> tuple[int, list[ScoreCell]]:
+def _read_fold(site: Site, round_number: int | None, min_count: int) -> tuple[int, list[ScoreCell], list[str]]:
     with SiteReader(site) as reader:
         round_number = select_round(reader, round_number)
         _, curves = collect_statistics(reader.command_state.statistics, min_count, [])
         cells = [ScoreCell(curve.name, "histogram", "auc", "pooled", value=curve.auc) for curve in curves]
-        return round_number, collect_score_cells(reader, round_number) + cells
+        return (
+            round_number,
+            collect_score_cells(reader, round_number) + cells,
+            list_model_warnings(reader, round_number),
+        )
+
+
+def list_model_warnings(reader: SiteReader, round_number: int) -> list[str]:
+    """Return the reasons for which the model of `round_number` may not be the study's result."""
+    warnings = []
+    if reader.fork is not None:
+        warnings.append(f"The ledger has forked, and other sites may have other results: {reader.fork.describe()}")
+    if reverting_round := reader.history.scoreboard.find_reverting_round(round_number):
+        warnings.append(f"Round {reverting_round} reverted this model: the study did not continue from it.")
+    return warnings
 
 
 def select_round(reader: SiteReader, round_number: int | None) -> int:
