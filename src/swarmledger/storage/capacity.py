@@ -56,6 +56,8 @@ def estimate_lifetime_bytes(layout: ModelLayout, settings: StudySettings, member
         model_count = (
             _count_rotating_models(policy) - 1 + (round_count // policy.keep_every if policy.keep_every else 0)
         )
+        # In the worst case, each member's first update is merged in another round.
+        model_count += member_count if policy.keeps_base_models else 0
         model_count = min(model_count, round_count or _HORIZON_ROUND_COUNT)
     return estimate_peak_bytes(layout, settings, member_count) + model_count * layout.file_size
 
@@ -75,6 +77,12 @@ def estimate_rounds_until_full(history: History, free_bytes: int, model_bytes: i
     if history.state.last_round is not None:
         horizon_count = min(horizon_count, history.state.last_round - history.state.round)
     unfilled_count = max(0, _count_rotating_models(policy) - len(history.retained.model_hashes))
+    if policy.keeps_base_models:
+        # A base model displaces no rotating one, and each member without a contribution may add one.
+        lineage = history.retained.lineage
+        rotating_count = len(history.retained.model_hashes.keys() - lineage.base_rounds)
+        unfilled_count = max(0, _count_rotating_models(policy) - rotating_count)
+        unfilled_count += len(set(history.state.members.keys) - lineage.contributor_keys)
 
     def compute_required_bytes(round_count: int) -> int:
         permanent_count = round_count // policy.keep_every if policy.keep_every else 0
