@@ -258,3 +258,18 @@ def test_secure_studies_with_one_initial_model_take_their_first_sums_from_the_sa
     subset = "--members", "site-0000,site-0001,site-0002"
     assert "the same sites" in get_error(*consortium.list_creation_arguments("subset", *subset, **settings))
     assert consortium.create_study("again", **settings)[0].get_status()["min_updates"] == 4
+
+
+def test_cluster_approve_covers_the_proposals_of_each_study(create_consortium):
+    consortium = create_consortium(3)
+    study = consortium.create_study("trial")
+    output = run_command("study", "pause", study[0].path).stdout
+    assert "proposal approve STUDY_DIR" in output
+    assert run_json_command("cluster", "approve", consortium.directory, "--all")["approved_count"] == 3
+    study[1].wait_for_state("paused")
+    proposal_id = run_json_command("study", "resume", study[0].path)["proposal_id"]
+    assert run_json_command("cluster", "approve", consortium.directory, proposal_id[:16])["approved_count"] == 3
+    study[1].wait_for_state("ready")
+    run_command("member", "remove", study[2].path, study[2].name)
+    study[2].wait_for_state("removed")
+    assert run_json_command("cluster", "approve", consortium.directory, "--all")["failures"] == {}

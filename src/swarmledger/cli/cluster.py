@@ -21,11 +21,12 @@ from swarmledger.cli.output import print_line, print_result, show_progress
 from swarmledger.client.http import ApiConnection
 from swarmledger.cluster.resources import check_resources
 from swarmledger.cluster.sites import choose_base_port, find_sites, generate_sites, write_cluster
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.members import MAX_MEMBER_COUNT
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.site.checkpoints import check_complete_checkpoint
 from swarmledger.site.config import LOOPBACK_HOST
+from swarmledger.site.directory import Site
 from swarmledger.site.founding import create_consortium_genesis, create_genesis
 from swarmledger.site.model_file import ModelFile
 from swarmledger.site.study_file import read_consortium_settings, read_study_settings
@@ -119,26 +120,36 @@ def start_cluster(
 def approve_on_cluster(
     directory: Path, proposal_id: str | None, approve_all: bool, host: str | None, as_json: bool
 ) -> None:
-    """Approve a proposal on behalf of every local site."""
+    """Approve a proposal on behalf of every local site, also in a consortium's studies."""
+    from swarmledger.site.studies import list_voting_paths
+
     if approve_all == bool(proposal_id):
         raise click.UsageError("pass either PROPOSAL_ID or --all")
     sites = find_sites(directory, host)
-    path = f"/v1/proposals/{parse_proposal_id(proposal_id) if proposal_id else 'all'}/approve"
-
+    id_prefix = parse_proposal_id(proposal_id) if proposal_id else ""
+    path = f"/v1/proposals/{id_prefix or 'all'}/approve"
     skipped_ids = set[str]()
 
-    def request_approval(site_directory: Path) -> str | None:
-        try:
-            response = ApiConnection.from_site(site_directory).request_command("POST", path)
-            skipped_ids.update(response.get("skipped_proposal_ids", ()))
-        except SwarmLedgerError as error:
-            return str(error)
-        return None
+    def request_approval(site: Site) -> str | None:
+        errors = []
+        for site_directory in (*list_voting_paths(site), site.path):
+            is_study = site_directory != site.path
+            try:
+                connection = ApiConnection.from_site(site_directory)
+                if not is_study or _has_pending_proposal(connection, id_prefix):
+                    response = connection.request_command("POST", path)
+                    skipped_ids.update(response.get("skipped_proposal_ids", ()))
+                    if id_prefix:
+                        return None
+            except SwarmLedgerError as error:
+                if not (is_study and isinstance(error, RequestError) and error.code == "not_member"):
+                    errors.append(f"study {site_directory.name}: {error}" if is_study else str(error))
+        return "; ".join(errors) or None
 
     # Concurrent approvals share one decision. Each has one open file at a time.
     soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     with ThreadPoolExecutor(max(1, min(len(sites), soft_limit - _RESERVED_FILE_COUNT))) as executor:
-        errors = list(executor.map(request_approval, [site.path for site in sites]))
+        errors = list(executor.map(request_approval, sites))
     failures = {site.config.name: error for site, error in zip(sites, errors, strict=True) if error}
     if len(failures) == len(sites):
         raise SwarmLedgerError(f"no site approved: {errors[0]}")
@@ -148,3 +159,8 @@ def approve_on_cluster(
     skipped = {"skipped_proposal_ids": sorted(skipped_ids)} if skipped_ids else {}
     result = {"approved_count": len(sites) - len(failures), "failures": failures, **skipped}
     print_result(result, as_json, *lines, f"{result['approved_count']} of {len(sites)} sites approved.")
+
+
+def _has_pending_proposal(connection: ApiConnection, id_prefix: str) -> bool:
+    proposals = connection.request_json("GET", "/v1/proposals")["proposals"]
+    return any(proposal["proposal_id"].startswith(id_prefix) for proposal in proposals)

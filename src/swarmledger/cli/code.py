@@ -179,7 +179,7 @@ def propose_code(study_directory: Path, code_directory: Path, command_line: str 
     if as_json or response["proposal_id"] is None:
         print_result(response | {"code_hash": code_hash}, as_json, f"The study already has the code {code_hash}.")
     else:
-        print_proposal(response, as_json)
+        print_proposal(response, as_json, study.site)
         print_line(f"Each site reviews the code with `swarmledger code show STUDY_DIR --hash {code_hash[:16]}`.")
 
 

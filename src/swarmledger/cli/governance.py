@@ -213,7 +213,7 @@ def list_proposals(site_directory: Path, as_json: bool) -> None:
 @json_option
 def approve_proposal(site_directory: Path, proposal_id: str, as_json: bool) -> None:
     """Approve a proposal, given its ID or a unique prefix of it."""
-    print_proposal(_post_decision(site_directory, proposal_id, "approve"), as_json)
+    print_proposal(_post_decision(site_directory, proposal_id, "approve"), as_json, Site(site_directory))
 
 
 @proposal_command.command("withdraw")
@@ -222,7 +222,7 @@ def approve_proposal(site_directory: Path, proposal_id: str, as_json: bool) -> N
 @json_option
 def withdraw_approval(site_directory: Path, proposal_id: str, as_json: bool) -> None:
     """Withdraw this site's approval. The command fails if the change is applied first."""
-    print_proposal(_post_decision(site_directory, proposal_id, "withdraw"), as_json)
+    print_proposal(_post_decision(site_directory, proposal_id, "withdraw"), as_json, Site(site_directory))
 
 
 def _propose_admission(
@@ -236,7 +236,8 @@ def _propose_admission(
 
 
 def _propose_change(site_directory: Path, change: dict[str, Any], as_json: bool) -> None:
-    print_proposal(ApiConnection.from_site(site_directory).request_command("POST", "/v1/proposals", change), as_json)
+    response = ApiConnection.from_site(site_directory).request_command("POST", "/v1/proposals", change)
+    print_proposal(response, as_json, Site(site_directory))
 
 
 def _post_decision(site_directory: Path, proposal_id: str, decision: str) -> Any:

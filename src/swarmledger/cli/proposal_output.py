@@ -5,13 +5,14 @@ from typing import Any
 
 from swarmledger.cli.output import print_line, print_result, print_table
 from swarmledger.ledger.settings import flatten_table
+from swarmledger.site.directory import Site
 from swarmledger.text import format_bytes, format_change, format_list
 
 _ID_PREFIX_LENGTH = 16
 # `code show` names the author, once it has verified the signature.
 _HIDDEN_KEYS = "code.author", "code.signature"
 _EXPLANATION_BY_STATE = {
-    "pending": "The other members approve it with `swarmledger proposal approve SITE_DIR {id_prefix}`; "
+    "pending": "The other members approve it with `swarmledger proposal approve {directory} {id_prefix}`; "
     "`swarmledger proposal list` shows how many must.",
     "approved": "It takes effect at a round boundary; `swarmledger proposal list` shows any reason for a delay.",
     "applied": "The ledger has recorded it.",
@@ -24,9 +25,11 @@ _CREATION_EXPLANATIONS = {
 }
 
 
-def print_proposal(response: dict[str, Any], as_json: bool) -> None:
+def print_proposal(response: dict[str, Any], as_json: bool, site: Site | None = None) -> None:
+    """`site` is the directory whose ledger has the proposal, and None is the consortium's."""
     proposal_id, state = response["proposal_id"], response["state"]
-    explanation = _EXPLANATION_BY_STATE[state].format(id_prefix=proposal_id[:_ID_PREFIX_LENGTH])
+    directory = "STUDY_DIR" if site is not None and site.config.is_consortium_study else "SITE_DIR"
+    explanation = _EXPLANATION_BY_STATE[state].format(directory=directory, id_prefix=proposal_id[:_ID_PREFIX_LENGTH])
     if applied_round := response.get("applied_round"):
         explanation = (
             f"Round {applied_round} went back to this model. "
