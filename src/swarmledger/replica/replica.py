@@ -137,6 +137,14 @@ class Replica:
     def is_far_behind(self) -> bool:
         return self.replication.highest_known_round > self.history.state.round + 1
 
+    @property
+    def tick_gap_seconds(self) -> float:
+        """An overloaded follower of a large study ticks less often, by no more than its lag adds to its timeouts."""
+        detector = self.detector
+        if len(self.history.state.members) <= tuning.MAX_SMALL_STUDY_MEMBER_COUNT or self.election.leadership:
+            return detector.tick_seconds
+        return min(max(detector.tick_seconds, 3 * detector.lag_seconds), detector.heartbeat_seconds)
+
     def is_participant(self, key: Key) -> bool:
         """Return whether `key` is a member, an evaluator, or a learner: a site whose admission is approved."""
         return key in self.history.state.members or key in self.environment.get_pending().non_member_keys
