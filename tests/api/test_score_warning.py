@@ -1,5 +1,8 @@
+from unittest import mock
+
 import pytest
 
+from swarmledger.api.warnings import scores
 from swarmledger.api.warnings.scores import check_score_drop
 from tests.ledger.builders import Study
 
@@ -58,6 +61,16 @@ def test_warning_advises_no_other_round_than_the_best(length, keep_best):
     (message,) = commit_scores(study, "auc", [0.5, 0.6, 0.95, *[0.9] * length, 0.1])
     assert study.history.scoreboard.find_best_round("auc", "max") == 2
     assert message.endswith("--round 2`" if keep_best or length == 20 else "names the best one")
+
+
+def test_large_study_reads_few_models_and_reports_a_collapse(monkeypatch):
+    monkeypatch.setattr(scores, "_MAX_NEWEST_SCORE_COUNT", 4 * 3)
+    study = Study()
+    assert not commit_scores(study, "auc", [0.5, 0.95, *[0.9] * 20])
+    get_values = mock.Mock(wraps=study.history.scoreboard.get_metric_values)
+    monkeypatch.setattr(study.history.scoreboard, "get_metric_values", get_values)
+    (message,) = commit_scores(study, "auc", [0.1] * 6)
+    assert message.endswith("names the best one") and get_values.call_count < 10
 
 
 def test_work_per_commit_is_independent_of_the_number_of_metric_names(monkeypatch):

@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-import math
 from collections.abc import Iterator
 
 from swarmledger.api.metric_modes import infer_mode
@@ -16,9 +15,11 @@ _MIN_DROP_FRACTIONS = {"max": 0.2, "min": 1.0}
 _MIN_DROPS = {"max": 0.05, "min": 0.0}
 # A loss near 0 doubles by chance, so a drop must also undo this fraction of the gain since the first scored model.
 _MIN_LOST_GAIN_FRACTION = 0.5
-# Beyond the newest models, the distance between the compared ones grows by this factor, which limits the rows to read.
-_SAMPLE_GROWTH = 1.25
-_NEWEST_MODEL_COUNT = 32
+# Every peer reads the compared models' scores after each commit, so a large study compares fewer of the newest models.
+_MAX_NEWEST_SCORE_COUNT = 4096
+_MAX_NEWEST_MODEL_COUNT = 32
+# Beyond the newest models, the distance between the compared ones starts at this many, and grows geometrically.
+_FIRST_SAMPLE_GAP = 8
 
 
 def check_score_drop(history: History) -> tuple[Alert, ...]:
@@ -44,16 +45,20 @@ def _find_drops(history: History, _first_round: int, _last_round: int) -> tuple[
     return tuple(itertools.islice(alerts, 1))
 
 
+def _count_newest_models(history: History) -> int:
+    return min(_MAX_NEWEST_MODEL_COUNT, _MAX_NEWEST_SCORE_COUNT // len(history.state.members))
+
+
 def _select_rounds(history: History) -> list[int]:
     """Return ascending origin rounds that are not reverted: the first, a sample of the others, and the ranked ones."""
-    scoreboard = history.scoreboard
+    scoreboard, newest_count = history.scoreboard, _count_newest_models(history)
     scored_rounds = scoreboard.index.scored_rounds
-    rounds = {*scored_rounds[:1], *scored_rounds[-_NEWEST_MODEL_COUNT:], scoreboard.origin_rounds[-1]}
+    rounds = {*scored_rounds[:1], *scored_rounds[-newest_count:], scoreboard.origin_rounds[-1]}
     rounds.update(history.retained.list_contending_rounds())
-    offset = _NEWEST_MODEL_COUNT
+    offset = newest_count
     while offset <= len(scored_rounds):
         rounds.add(scored_rounds[-offset])
-        offset = math.floor(offset * _SAMPLE_GROWTH) + 1
+        offset += offset * _FIRST_SAMPLE_GAP // newest_count + 1
     return [number for number in sorted(rounds) if scoreboard.find_reverting_round(number) is None]
 
 
@@ -75,7 +80,7 @@ def _check_metric(history: History, metric: str, mode: str, candidates: list[Can
     min_drop = max(_MIN_DROP_FRACTIONS[mode] * abs(best_value), _MIN_DROPS[mode], _MIN_LOST_GAIN_FRACTION * gain)
     if (best_value - value if mode == "max" else value - best_value) > min_drop:
         # A sample may lack the best model, which `keep_best` would have kept among the ranked ones.
-        is_exhaustive = len(history.scoreboard.index.scored_rounds) <= _NEWEST_MODEL_COUNT
+        is_exhaustive = len(history.scoreboard.index.scored_rounds) <= _count_newest_models(history)
         is_best = is_exhaustive or history.state.settings.retention.keep_best is not None
         target = "N` with a retained round; `swarmledger log SITE_DIR --best METRIC --mode MODE` names the best one"
         if is_best and best.origin_round in history.retained.model_hashes:
