@@ -82,7 +82,9 @@ class ModelCopyTracker:
 
     def find_endangered_models(self, leaver: Key) -> dict[int, bytes]:
         """Return by round the models that this peer lacks, that no majority holds, and that `leaver` may hold."""
-        missing, report = self._store.missing, self._get_online().get(leaver)
+        if not (missing := self._store.missing):
+            return {}
+        report = self._get_online().get(leaver)
         leaver_rounds = decode_missing_rounds(
             report.progress.missing_rounds if report else b"", self._history.state.round
         )

@@ -13,6 +13,7 @@ only an offline leaver may hold needs the same acceptance as a model.
 """
 
 import dataclasses
+import functools
 from collections.abc import Callable, Set
 
 from swarmledger.archive.copy_survey import CopySurvey
@@ -74,7 +75,11 @@ class RemovalReadiness:
             self._accepted_losses.append((change, model_hashes | self._files.find_endangered_hashes(change.key)))
 
     def list_verified_prefixes(self) -> tuple[bytes, ...]:
-        return self._list_prefixes(lambda _, accepted_hashes: not any(self._find_unsafe_rounds(accepted_hashes)))
+        """Every step calls this, and a batch of removals usually has one result."""
+        if not self._removals:
+            return ()
+        is_verified = functools.cache(lambda accepted_hashes: not any(self._find_unsafe_rounds(accepted_hashes)))
+        return self._list_prefixes(lambda _, accepted_hashes: is_verified(frozenset(accepted_hashes)))
 
     def list_accepted_prefixes(self) -> tuple[bytes, ...]:
         def is_loss_accepted(leaver: Key, accepted_hashes: Set[bytes]) -> bool:
