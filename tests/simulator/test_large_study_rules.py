@@ -8,6 +8,7 @@ import pytest
 from simulator.runner import run_seeds
 from simulator.schedule import create_schedule
 from swarmledger import tuning
+from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.protocol.attestations import find_attested_keys
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -63,6 +64,26 @@ def test_group_keeps_its_other_updates_when_its_owners_fail(victim_count):
         assert len(get_latest_entry(study).updates) == 24 - victim_count
 
     assert_scenario_passes(run_scenario, 24, **STUDY)
+
+
+def test_evaluation_waits_for_the_entry_only_after_the_update_of_its_site():
+    async def run_scenario(study):
+        def evaluate_model(site):
+            return study.loop.start_task(site.process, submit_evaluation(site.peer, 1, 10, {"auc": 0.5}))
+
+        await wait_for_full_round(study)
+        leader = await wait_for_next_leader(study)
+        await asyncio.sleep(0.1)
+        early_site = next(site for site in study.sites if site is not leader)
+        await evaluate_model(early_site)
+        await wait_until(study, lambda: leader.peer.replica.table.submitters, "an update")
+        late_site = next(site for site in study.sites if site.key in leader.peer.replica.table.submitters)
+        await evaluate_model(late_site)
+        entry = get_latest_entry(study)
+        assert [command.signer for item in entry.decisions for command in item.commands] == [early_site.key]
+        assert [command.signer for command in entry.commands] == [late_site.key]
+
+    assert_scenario_passes(run_scenario, 8, **STUDY)
 
 
 @pytest.mark.slow

@@ -347,7 +347,9 @@ class Peer:
         # This peer's own heartbeat can make a review due.
         deadline = self._compute_deadline() if deadline is None else min(deadline, detector.next_review_at)
         deadline = math.inf if replica.idleness.is_sleeping else deadline
-        return StepResult(deadline, replica.get_exact_deadline(self.now), replica.tick_gap_seconds, len(detector.online))
+        return StepResult(
+            deadline, replica.get_exact_deadline(self.now), replica.tick_gap_seconds, len(detector.online)
+        )
 
     def _compute_deadline(self) -> float:
         """Periodic maintenance of the disk and the pings of busy links have none. They use the heartbeats' ticks."""

@@ -1,14 +1,14 @@
 """The commands that wait at a leader for a decision or an entry. It is volatile, because the sites resend them."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from swarmledger import tuning
 from swarmledger.ledger.commands.machine import CommandChecker
-from swarmledger.ledger.commands.records import Command, ImportRecords, list_evaluations
+from swarmledger.ledger.commands.records import Command, Evaluate, ImportRecords, list_evaluations
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.formats import format_4_import
 from swarmledger.ledger.history import History
@@ -69,6 +69,11 @@ class CommandQueue:
             first_arrival + member_count * tuning.MAX_COMMAND_DELAY_SECONDS_PER_MEMBER,
             max(first_arrival, self._last_added_at) + member_count * tuning.COMMAND_GAP_SECONDS_PER_MEMBER,
         )
+
+    def has_only_evaluations_of(self, keys: Container[Key]) -> bool:
+        self._follow_log()
+        commands = (command for batch in self._batches.values() for command in batch.commands)
+        return all(isinstance(command.operation, Evaluate) and command.signer in keys for command in commands)
 
     def select_commands(self, now: float) -> tuple[Command, ...]:
         """Return the oldest batches that fit in a decision or an entry. They stay queued until they are committed."""

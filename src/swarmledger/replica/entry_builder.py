@@ -161,19 +161,24 @@ class EntryBuilder:
         claims = select_claims(state.study_id, state.members, self._table.claimants)
         self._claims_seen_at = (self._claims_seen_at or now) if claims else None
         are_claims_due = claims and (self.is_all_member or now - (self._claims_seen_at or now) >= detector.tick_seconds)
-        due_at = self._commands.get_due_time()
-        is_entry_imminent = (
-            self.planner.plan.updates if self._handover_started_at is None else not self._is_storing_model
-        )
-        if is_entry_imminent:
-            delay_seconds = tuning.SEALED_COMMAND_DELAY_TIMEOUTS * detector.timeout_seconds
-            due_at = max(due_at, self._commands.get_first_arrival() + delay_seconds)
+        due_at = max(self._commands.get_due_time(), self._commands.get_first_arrival() + self._get_entry_wait_seconds())
         if self._commands.is_round_full or not (are_claims_due or now >= due_at):
             return None
         if not ((commands := self._commands.select_commands(now)) or are_claims_due):
             return None
         self._claims_seen_at = None
         return Decision(*state.position, state.head_hash, claims, commands=commands)
+
+    def _get_entry_wait_seconds(self) -> float:
+        """Return how long the queued commands wait for the round's entry to carry them."""
+        timeout_seconds = self._detector.timeout_seconds
+        is_large_study = len(self._history.state.members) > tuning.MAX_SMALL_STUDY_MEMBER_COUNT
+        if is_large_study and self._commands.has_only_evaluations_of(self._table.submitters):
+            return tuning.EVALUATION_DELAY_TIMEOUTS * timeout_seconds
+        is_entry_imminent = (
+            self.planner.plan.updates if self._handover_started_at is None else not self._is_storing_model
+        )
+        return tuning.SEALED_COMMAND_DELAY_TIMEOUTS * timeout_seconds if is_entry_imminent else 0.0
 
     def _has_records_beyond_limit(self, now: float) -> bool:
         """Only an entry can record those claims and commands. A paused or stalled round then ends without updates."""
