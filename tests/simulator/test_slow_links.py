@@ -8,7 +8,10 @@ import pytest
 
 from swarmledger.protocol.messages import Heartbeat
 from swarmledger.round.upload import Upload
+from swarmledger.text import format_rate
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_leader, wait_for_more_rounds, wait_until
+from tests.simulator.test_catch_up import stop_for_rounds
+from tests.simulator.test_stalled_majority import get_warnings
 
 
 def get_latest_entry(study):
@@ -178,3 +181,20 @@ def test_upload_that_queues_for_longer_than_a_call_waits_sends_each_chunk_once(i
 
     settings = {"round_interval_seconds": 600.0, "secure_aggregation": is_secure}
     assert_scenario_passes(run_scenario, 8, parameter_count=12_000, **settings)
+
+
+def test_slow_catch_up_warns_with_the_rate_of_a_whole_model():
+    """The rate that the rounds of `int2` need is far too low for a catch-up."""
+
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 4, is_wiped=True)
+        required_rate = study.sites[0].peer.store.files.layout.file_size / 4.0
+        study.fabric.set_bandwidth(site.host, required_rate / 12)
+        study.start_site(site)
+        await asyncio.sleep(8)
+        other = next(other for other in study.sites if other is not site)
+        for observer, code in (site, "slow_link"), (other, "slow_link"), (other, "excluded"):
+            assert f"needs more than {format_rate(required_rate)}" in get_warnings(observer)[code]
+        study.fabric.set_bandwidth(site.host, math.inf)
+
+    assert_scenario_passes(run_scenario, 4, parameter_count=200_000, compression="int2")

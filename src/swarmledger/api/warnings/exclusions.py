@@ -4,7 +4,12 @@ import collections
 from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
-from swarmledger.api.warnings.site import DISK_REMEDY, END_TRAINING_REMEDY, get_required_link_rate
+from swarmledger.api.warnings.site import (
+    DISK_REMEDY,
+    END_TRAINING_REMEDY,
+    get_catch_up_link_rate,
+    get_required_link_rate,
+)
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
@@ -48,8 +53,9 @@ _REMEDY_BY_REASON = {
 
 
 def describe_remedy(view: PeerView, reason: ExclusionReason) -> str:
+    rate = get_catch_up_link_rate(view) if reason is ExclusionReason.CATCHING_UP else get_required_link_rate(view)
     return _REMEDY_BY_REASON.get(reason, "check the peer's log").format(
-        rate=format_rate(get_required_link_rate(view)), group_count=view.state.contribution_rule.min_group_updates
+        rate=format_rate(rate), group_count=view.state.contribution_rule.min_group_updates
     )
 
 

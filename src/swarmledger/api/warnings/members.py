@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.api.warnings.exclusions import SLOW_LINK_REMEDY
-from swarmledger.api.warnings.site import DISK_REMEDY, get_required_link_rate, suggest_compression
+from swarmledger.api.warnings.site import DISK_REMEDY, get_catch_up_link_rate, suggest_compression
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
 from swarmledger.text import format_duration, format_list, format_rate
@@ -124,7 +124,7 @@ def check_reports(view: PeerView) -> Iterator[Alert]:
         names = view.list_names(slow_keys)
         online = view.get_online_members()
         download_seconds = max(online[key].progress.model_download_seconds or 0 for key in slow_keys)
-        remedy = SLOW_LINK_REMEDY.format(rate=format_rate(get_required_link_rate(view)))
+        remedy = SLOW_LINK_REMEDY.format(rate=format_rate(get_catch_up_link_rate(view)))
         remedy += suggest_compression(view, view.model_bytes / download_seconds if download_seconds else None)
         yield Alert("slow_link", f"the link is too slow to catch up at {format_list(names)}; {remedy}", names)
 

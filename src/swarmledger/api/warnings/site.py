@@ -27,6 +27,11 @@ def get_required_link_rate(view: PeerView) -> float:
     return compute_required_link_rate(byte_count, settings.round_interval_seconds)
 
 
+def get_catch_up_link_rate(view: PeerView) -> float:
+    """A catch-up downloads a whole model within one interval, in any encoding."""
+    return max(get_required_link_rate(view), view.model_bytes / view.state.settings.round_interval_seconds)
+
+
 def suggest_compression(view: PeerView, link_rate: float | None) -> str:
     """Return a suffix for a message about a slow link, which is empty if no compression would help."""
     advice = describe_advice(view.layout, view.state.settings, link_rate)
@@ -115,9 +120,11 @@ def check_disk(view: PeerView) -> Iterator[Alert]:
 def check_link_rate(view: PeerView) -> Iterator[Alert]:
     """A measured rate can be too low, so this warns only if one transfer alone takes longer than the interval."""
     rate, required_rate = view.link_rate, get_required_link_rate(view)
+    min_rate = required_rate / 2
     if view.status.is_link_too_slow and view.download_seconds:
         rate = view.model_bytes / view.download_seconds
-    if rate is not None and rate < required_rate / 2:
+        min_rate = required_rate = get_catch_up_link_rate(view)
+    if rate is not None and rate < min_rate:
         yield Alert(
             "slow_link",
             f"the link of {view.name} is too slow: it reaches {format_rate(rate)} and needs more than "
