@@ -41,3 +41,7 @@ These gained too little:
 - `malloc_context_size=0` shortens a sanitizer test from 57 to 55 s.
 - A higher threshold of the garbage collector does not measurably shorten a peer's imports, which take 0.6 s.
 - Compiling Spin's verifiers with `-O0` saves 1.5 s for each counterexample, but would slow the long searches.
+
+## `make test`
+
+On two cores of a fresh clone it took 34.5 minutes and 61 CPU minutes, half of them in the simulator and the merge. Its longest test took about a minute. That run found a test that failed without PyTorch, which the CI cannot notice because it installs PyTorch first.
