@@ -9,10 +9,12 @@ round. The exit code is 1 if a check fails. Peers inherit the environment.
 """
 
 import contextlib
+import os
 import sys
 import time
 
 from benchmarks import run_benchmark
+from benchmarks.activity import ActivitySampler
 from benchmarks.cluster import open_cluster
 from benchmarks.controller import Controller
 from benchmarks.pool import DriverPool
@@ -26,6 +28,8 @@ _PROGRESS_FIELDS = ("round", "kind", "commit_seconds", "last_adoption_seconds", 
 
 def run_scenario(scenario: Scenario) -> bool:
     """Return whether the checks passed. Only host 0 checks."""
+    if scenario.sample_activity:
+        os.environ["SWARMLEDGER_LOG_LEVEL"] = "DEBUG"
     with contextlib.ExitStack() as stack:
         step_seconds = scenario.timeout_seconds + scenario.spread_seconds + (scenario.interval or 0)
         rendezvous = Rendezvous(scenario.hosts, scenario.host_index, scenario.base_port - 1, step_seconds + 30)
@@ -45,6 +49,10 @@ def run_scenario(scenario: Scenario) -> bool:
         pool = stack.enter_context(DriverPool(scenario, cluster))
         memory = stack.enter_context(MemorySampler(cluster.get_process_ids))
         report = Report(scenario, cluster.model_size)
+        if scenario.sample_activity:
+            stack.enter_context(ActivitySampler(cluster.get_process_ids, scenario.log_directory))
+            if rendezvous.is_root:
+                stack.callback(report.write_timeline, scenario.log_directory / "timeline.json")
         _record_rounds(Controller(scenario, cluster, pool, rendezvous, memory), report)
         rendezvous.wait_for_hosts()
         return not rendezvous.is_root or _print_summary(scenario, report, cluster.model_size, startup_seconds)

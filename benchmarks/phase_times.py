@@ -13,7 +13,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 _PHASES = (
-    *("submitted", "sealed", "copied", "saved", "released"),
+    *("started", "submitted", "uploaded", "sealed", "copied", "saved", "released"),
     *("reduced", "gathered", "stored", "proposed", "voted", "decided", "committed"),
 )
 _PHASE_LINE = re.compile(rf"^(\S+ \S+) DEBUG round ([1-9]\d*): ({'|'.join(_PHASES)})", re.MULTILINE)

@@ -9,7 +9,9 @@ import json
 import math
 import statistics
 import sys
+import time
 from collections.abc import Iterable
+from pathlib import Path
 from typing import TextIO
 
 from benchmarks.scenario import MAX_CHANGE_ROUND_COUNT, Scenario
@@ -86,6 +88,21 @@ class Report:
             **self._describe_fault(round_number, collection_end_time),
             **self._describe_approvals(round_number),
         }
+
+    def write_timeline(self, path: Path) -> None:
+        """Write each round's description, and the Unix times that the peers' logs lack."""
+        offset_seconds = time.time() - time.monotonic()
+        rounds = self.describe_rounds()
+        for description in rounds:
+            absent_sites = self._find_absent_sites(description["round"])
+            description["origin_time"] = self._find_collection_end(description["round"], absent_sites) + offset_seconds
+            description["adoption_times"] = {
+                format_site_name(event["site"]): event["end_time"] + offset_seconds
+                for event in self._events["adopted", description["round"]]
+                if event["site"] not in absent_sites
+            }
+        rates = {format_site_name(site): rate for site, rate in enumerate(self._scenario.link_mbit)}
+        path.write_text(json.dumps({"link_mbit": rates, "rounds": rounds}))
 
     def summarize_run(self) -> dict:
         """Return [median, worst] over the rounds of each kind, or the value itself if there is one such round."""

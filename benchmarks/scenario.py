@@ -87,6 +87,7 @@ class Scenario:
     base_port: int
     directory: Path | None
     log_directory: Path | None
+    sample_activity: bool
     timeout_seconds: float
 
     @property
@@ -288,6 +289,7 @@ def parse_scenario(description: str, arguments: list[str] | None = None) -> Scen
     add("--max-group-size", type=parse_positive_integer, help="the study setting; default: the product's")
     add("--directory", type=Path, help="parent of the temporary site directories; default: the system's")
     add("--log-directory", type=Path, help="keep the peers' logs here")
+    add("--sample-activity", action="store_true", help="add the input of `time_table` to --log-directory")
     scenario = Scenario(**vars(parse_shared_options(parser, arguments)))
     if problem := _find_problem(scenario):
         parser.error(problem)
@@ -300,6 +302,8 @@ def _find_problem(scenario: Scenario) -> str | None:
         return "--spread-seconds, --training-seconds, --fault-delay-seconds and --seed must not be negative"
     if not 0 <= round(scenario.stragglers * scenario.peers) < scenario.peers:
         return f"--stragglers must be a fraction that leaves at least one site, got {scenario.stragglers}"
+    if scenario.sample_activity and not (scenario.log_directory and scenario.link_mbit):
+        return "--sample-activity requires --log-directory and --link-mbit"
     if scenario.stragglers and scenario.is_synchronized:
         return "--stragglers requires --interval"
     if churn := scenario.churn:

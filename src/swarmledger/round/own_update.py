@@ -95,6 +95,7 @@ class OwnUpdate:
         name = self._state.members.get_member(services.signer.key).name
         submission = self._aggregation.create_submission(name, sample_count, services.workspace.take_update_scratch())
         self.receiving_count += 1
+        log_phase(self._state.round + 1, "started")
         if not self.was_announced:
             self._announce_submission(submission)
         services.context.on_change()
@@ -157,7 +158,10 @@ class OwnUpdate:
 
         async def send_update_chunks() -> tuple[object, Payload]:
             header, payload = await reply.produce()
+            was_uploading = bool(upload.remaining_fraction)
             upload.record_sent_chunks(indices, recipient, len(payload), self._services.context.get_time())
+            if was_uploading and not upload.remaining_fraction:
+                log_phase(self._state.round + 1, "uploaded")
             return header, payload
 
         return BulkReply(send_update_chunks)
