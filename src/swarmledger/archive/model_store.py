@@ -182,13 +182,19 @@ class ModelStore(ModelIndex):
             self._opened_partials.add(name)
             return await self._context.runtime.run_blocking(open_file)
 
-    async def open_difference(self, name: str, capacity_bytes: int, base_hash: bytes) -> DifferenceWriter:
-        """Return an empty difference for the model in the partial file `name`."""
+    async def open_difference(
+        self, name: str, capacity_bytes: int, base_hash: bytes, *, is_new_file: bool = False
+    ) -> DifferenceWriter:
+        """Return an empty difference for the model in the partial file `name`.
+
+        With `is_new_file`, the earlier difference is unlinked instead of overwritten, so its readers keep its chunks.
+        """
+        token = self._context.runtime.create_token(8).hex() if is_new_file else ""
         if not self._pending and not self._dirty_limit.is_measured:
             self._dirty_limit.start_probe()
         async with self._get_lock(name):
             return await self._context.runtime.run_blocking(
-                lambda: self.files.open_difference(name, capacity_bytes, base_hash)
+                lambda: self.files.open_difference(name, capacity_bytes, base_hash, token)
             )
 
     def create_view(self, difference: DifferenceWriter) -> ChunkFile | None:

@@ -148,6 +148,8 @@ class ModelChunkRequest(Record, frozen=True, tag=24):
     indices: list[int]
     base_hash: bytes
     is_backfill: bool = False
+    superseded_merge_id: bytes = b""
+    """An earlier merge of the round whose chunks the caller holds. The reply may have patches of those."""
 
 
 class FileManifestRequest(Record, frozen=True, tag=80):

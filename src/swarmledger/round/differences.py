@@ -8,6 +8,7 @@ from swarmledger import tuning
 from swarmledger.archive.model_server import ModelServer
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.protocol.requests import ModelChunkRequest
+from swarmledger.round.patches import Patches
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Signal
 from swarmledger.storage.differences import DifferenceWriter
@@ -33,6 +34,25 @@ class Difference:
     """Set once the merged model is stored."""
     backup_indices: Container[int] = ()
     """The chunks that this peer may inherit. It keeps them in any encoding, so that no site uploads them again."""
+    patches: Patches | None = None
+    """Set while the round is open, if this peer holds chunks of an earlier merge of it."""
+
+    def supersede(self, previous: "Difference", cache: ChunkSet, max_chunk_bytes: int) -> None:
+        """Keep the round's earlier merge with the most chunks as the base of patches, and release the other."""
+        merges = [(previous.merge_id, previous.chunks)]
+        if previous.patches is not None:
+            previous.patches.close()
+            merges.append((previous.patches.merge_id, previous.patches.superseded))
+        merge_id, kept = max(merges, key=lambda merge: merge[1].chunk_count)
+        for _, chunks in merges:
+            chunks.mark_final() if chunks is kept and kept.chunk_count else chunks.release_chunks()
+        self.patches = Patches(merge_id, kept, cache, max_chunk_bytes) if kept.chunk_count else None
+
+    def release_patches(self) -> None:
+        if (patches := self.patches) is not None:
+            self.patches = None
+            patches.close()
+            patches.superseded.release_chunks()
 
     def keep_chunks(self, chunks: Mapping[int, EncodedChunk]) -> None:
         """Keep the quantized chunks, which cannot be computed from the two models. Failing to costs only traffic.
@@ -86,7 +106,11 @@ class Differences:
         if (difference := self._find_difference(request)) is not None and difference.base_hash == request.base_hash:
             wait_seconds = 0 if request.model_hash in self._store.held else timeout_seconds
             if await difference.chunks.wait_for_chunks(request.indices, wait_seconds):
-                return create_reply(difference.chunks, request.indices, self._context.runtime.run_compute)
+                patches, run_compute = difference.patches, self._context.runtime.run_compute
+                if patches and patches.merge_id == request.superseded_merge_id:
+                    if patches.has_chunks(request.indices):
+                        return patches.create_reply(difference.chunks, request.indices, run_compute)
+                return create_reply(difference.chunks, request.indices, run_compute)
         model_hash = request.model_hash or (difference and difference.model_hash) or b""
         return await self._model_server.serve_chunks(model_hash, request.base_hash, request.indices)
 

@@ -12,6 +12,7 @@ result as soon as the bytes are hashed, so that the leader's proposal overlaps t
 
 import collections
 import contextlib
+import functools
 import math
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
 from typing import NamedTuple
@@ -31,6 +32,7 @@ from swarmledger.round.merge import Merge
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import RETRY_SECONDS, Job
 from swarmledger.storage.models import CorruptModelError
+from swarmledger.transfer.chunks import EncodedChunk
 from swarmledger.transfer.decoding import ChunkBatch
 from swarmledger.transport.rpc import RpcError
 
@@ -73,11 +75,16 @@ class _MergePlan:
 
     async def run_steps(self, download: Download) -> None:
         difference = self._difference
+        if difference.patches is not None and not await self._has_space_for_two_merges():
+            difference.release_patches()
         if difference.file_capacity_bytes and difference.writer is None:
             # Without a difference file, the full file is synced before the vote.
             with contextlib.suppress(OSError):
                 difference.writer = await self._services.store.open_difference(
-                    download.file_name, difference.file_capacity_bytes, difference.base_hash
+                    download.file_name,
+                    difference.file_capacity_bytes,
+                    difference.base_hash,
+                    is_new_file=difference.patches is not None,
                 )
         writer = difference.writer if difference.writer and difference.writer.is_writable else None
         view = self._services.store.create_view(writer) if writer else None
@@ -105,13 +112,11 @@ class _MergePlan:
             chunks = await self._services.context.runtime.run_compute(
                 difference.chunks.count_spilled_bytes(indices), lambda: difference.chunks.load_chunks(indices)
             )
+            byte_count = difference.chunks.count_bytes(indices)
         else:
-            model_hash = download.target.model_hash if download.target else b""
-            request = ModelChunkRequest(difference.merge_id, model_hash, indices, base.model_hash if base else b"")
-            chunks = await self._services.client.fetch_chunks(source, request)
+            chunks, byte_count = await self._fetch_chunks(download, source, indices, base.model_hash if base else b"")
         try:
-            batch = ChunkBatch(indices, chunks, base, difference.keep_chunks, self._measure_chunks)
-            byte_count = await download.add_batch(batch)
+            await download.add_batch(ChunkBatch(indices, chunks, base, difference.keep_chunks, self._measure_chunks))
         except RpcError:
             # A chunk that changed before it was stored must be merged or fetched again.
             for index in indices if source == self._services.signer.key else ():
@@ -125,6 +130,27 @@ class _MergePlan:
         if writer and writer.unflushed_bytes >= tuning.WRITEBACK_WINDOW_BYTES and self._writeback_job.is_idle:
             self._writeback_job.start(self._services.context.runtime.run_blocking(writer.start_writeback))
         return byte_count
+
+    async def _fetch_chunks(
+        self, download: Download, source: Key, indices: list[int], base_hash: bytes
+    ) -> tuple[list[EncodedChunk], int]:
+        """Return the chunks, and the size in which they arrived."""
+        patches = self._difference.patches
+        superseded_id = patches.merge_id if patches and patches.claim_chunks(indices) else b""
+        model_hash = download.target.model_hash if download.target else b""
+        request = ModelChunkRequest(self._difference.merge_id, model_hash, indices, base_hash, False, superseded_id)
+        chunks = await self._services.client.fetch_chunks(source, request)
+        byte_count = sum(len(chunk.data) for chunk in chunks)
+        if patches and superseded_id:
+            apply_patches = functools.partial(patches.apply_patches, indices, chunks)
+            chunks = await self._services.context.runtime.run_compute(byte_count, apply_patches)
+        return chunks, byte_count
+
+    async def _has_space_for_two_merges(self) -> bool:
+        difference, files = self._difference, self._services.store.files
+        byte_count = max(difference.file_capacity_bytes, difference.chunk_bytes * files.layout.chunk_count)
+        free_bytes = await self._services.context.runtime.run_blocking(files.get_free_bytes)
+        return free_bytes >= 2 * byte_count + tuning.FREE_SPACE_MARGIN_BYTES
 
     def _measure_chunks(self, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer]) -> None:
         layout = self._services.store.files.layout

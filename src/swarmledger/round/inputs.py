@@ -7,7 +7,7 @@ valid. All else is released, so that no site can fill this peer's memory or disk
 |---|---|
 | Update | Each site's newest one, and the one in the current merge |
 | Partial or masked sum | Those of the last `KEPT_PLAN_COUNT` merges |
-| Merged chunks | Those of the current merge |
+| Merged chunks | Those of the current merge, and of one superseded merge (`patches.py`) |
 """
 
 import collections
@@ -82,9 +82,7 @@ class Inputs:
         return chunks
 
     def set_merge_objects(self, update_ids: Collection[bytes], sum_ids: Collection[bytes], merged: ChunkSet) -> None:
-        """Keep the objects of a new merge, and release those that only earlier merges needed."""
-        if self._merged_chunks is not None:
-            self._merged_chunks.release_chunks()
+        """Keep the objects of a new merge, and release the inputs that only earlier merges needed."""
         self._merged_chunks = merged
         previous_update_ids = self._listed_update_ids
         self._listed_update_ids = update_ids

@@ -63,6 +63,8 @@ class RoundSession:
         """The update of each site that `_inputs` pulls. None forces the next step to list the transfers again."""
         self._predicted_updates: tuple[PredictedUpdate, ...] = ()
         self._reducer: Reducer | None = None
+        self._difference: Difference | None = None
+        """That of the latest merge, which may have lost its reducer."""
         self._attempt = 0
         self._reduce_job = services.context.create_job()
         self._prepare_job = services.context.create_job()
@@ -103,6 +105,8 @@ class RoundSession:
         for job in (self._reduce_job, self._prepare_job):
             job.cancel()
         self._inputs.close()
+        if self._difference is not None:
+            self._difference.release_patches()
         self.own_update.close()
         self._services.workspace.close_round(was_file_used=self._reducer is not None, has_next_merge=has_next_merge)
         return self.gather.close(entry)
@@ -231,15 +235,28 @@ class RoundSession:
         services = self._services
         list_id = compute_merge_id(state.entry_hash, updates, self._aggregation.scale)
         merge_id = compute_attempt_id(list_id, self._attempt)
-        chunks = ChunkSet(services.workspace.get_difference_scratch())
-        chunk_bytes = self.update_bytes / self._chunk_count
-        difference = Difference(merge_id, state.model_hash, chunks, chunk_bytes, self._difference_capacity)
-        services.differences.add_difference(self.round_number, difference)
-        merge = Merge(state, updates, list_id, self._attempt, difference, self._inputs, services)
+        merge = Merge(
+            state, updates, list_id, self._attempt, self._replace_difference(merge_id), self._inputs, services
+        )
         reducer = self._aggregation.create_reducer(merge)
         reducer.merge.set_max_distance(max_distance)
         reducer.set_assignment(assignment)
         self._replace_reducer(reducer)
+
+    def _replace_difference(self, merge_id: bytes) -> Difference:
+        scratch = self._services.workspace.get_difference_scratch()
+        chunk_bytes = self.update_bytes / self._chunk_count
+        previous = self._difference
+        self._difference = difference = Difference(
+            merge_id, self._state.model_hash, ChunkSet(scratch), chunk_bytes, self._difference_capacity
+        )
+        if previous is not None and self._aggregation.merged_encoding == "lossless":
+            # Such chunks are not kept, and differ in most of their bits.
+            previous.chunks.release_chunks()
+        elif previous is not None:
+            difference.supersede(previous, ChunkSet(scratch), 2 * self._store.files.layout.chunk_size)
+        self._services.differences.add_difference(self.round_number, difference)
+        return difference
 
     def _replace_reducer(self, reducer: Reducer | None) -> None:
         self._reduce_job.cancel()

@@ -247,9 +247,17 @@ class ModelFiles:
         self._disk.rename_file(f"partial/{name}", get_model_name(model_hash))
         self._disk.sync_directory("models")
 
-    def open_difference(self, model_name: str, capacity_bytes: int, base_hash: bytes) -> DifferenceWriter:
-        """Open or create the partial difference file that belongs to the partial file `model_name`."""
-        name = f"{model_name}.{capacity_bytes}"
+    def open_difference(
+        self, model_name: str, capacity_bytes: int, base_hash: bytes, token: str = ""
+    ) -> DifferenceWriter:
+        """Open or create the partial difference file that belongs to the partial file `model_name`.
+
+        With a unique `token`, it replaces the others. No name returns, so a late job cannot swap a writer's file.
+        """
+        for other_name in self.list_partials() if token else ():
+            if other_name != model_name == get_owning_partial(other_name):
+                self.remove_partial(other_name)
+        name = f"{model_name}.{token or capacity_bytes}"
         file = self._disk.open_file(f"partial/{name}", create=True)
         file.resize(capacity_bytes)
         return DifferenceWriter(name, file, capacity_bytes, self.layout, base_hash)
