@@ -33,7 +33,7 @@ def test_lead_of_a_deferred_upload_includes_the_whole_submission(submit_seconds,
 @pytest.mark.parametrize(
     ("rates", "is_secure", "expected_seconds"),
     [
-        pytest.param([100, 100, 30, 30, 10], False, 40.0, id="slowest link of the fastest majority"),
+        pytest.param([100, 100, 30, 30, 10], False, 44.0, id="slowest link of the fastest majority"),
         pytest.param([100, 100, 1, 1, 1], False, 75.0, id="at most an eighth of the interval"),
         pytest.param([None, None, None], False, 0.0, id="loopback"),
         pytest.param([100, 100, 30, 30, 10], True, 0.0, id="secure round"),
@@ -42,4 +42,4 @@ def test_lead_of_a_deferred_upload_includes_the_whole_submission(submit_seconds,
 def test_common_lead_is_the_download_of_the_median_member(rates, is_secure, expected_seconds):
     settings = StudySettings(name="study", round_interval_seconds=600.0, secure_aggregation=is_secure)
     observations = [SimpleNamespace(progress=SimpleNamespace(link_bytes_per_second=rate)) for rate in rates]
-    assert compute_common_lead_seconds(settings, 1200, observations) == expected_seconds
+    assert compute_common_lead_seconds(settings, 1200, observations) == pytest.approx(expected_seconds)

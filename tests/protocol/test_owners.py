@@ -63,6 +63,16 @@ def test_slow_machine_owns_chunks_of_a_secure_round_if_its_upload_takes_longer(w
     assert find_slow_machines(state, leader.detector.online, 4 * 10**8) == ({leader.keys[7]} if is_slow else set())
 
 
+@pytest.mark.parametrize(("submit_seconds", "is_slow"), [(29.0, False), (31.0, True)])
+def test_slow_machine_owns_chunks_while_the_median_download_takes_longer(submit_seconds, is_slow):
+    members = MemberSet([Member(str(index), index.to_bytes(32), None, b"") for index in range(17)], 96)
+    fields = [(submit_seconds, 1e8), *[(4.0, 1e8)] * 7, *[(3.0, 3e7)] * 9]
+    progresses = (SimpleNamespace(submit_seconds=seconds, link_bytes_per_second=rate) for seconds, rate in fields)
+    online = {key: SimpleNamespace(progress=item) for key, item in zip(members.keys, progresses, strict=True)}
+    state = SimpleNamespace(members=members, settings=Leader().state.settings, owner_weights=bytes([4] * 8 + [0] * 9))
+    assert find_slow_machines(state, online, 9 * 10**8) == ({members.keys[0]} if is_slow else set())
+
+
 def concentrate_1000_members(weights, update_bytes, link_rate=None, leader_index=0):
     members = MemberSet([Member(str(index), index.to_bytes(32), None, b"") for index in range(1000)], 64)
     online = {b"": SimpleNamespace(progress=SimpleNamespace(link_bytes_per_second=link_rate))}

@@ -267,8 +267,8 @@ def test_list_is_predicted_when_the_median_link_needs_the_remaining_time():
     leader = Leader()
     leader.announce_updates(range(9))
     leader.set_fields(range(4, 10), link_bytes_per_second=UPDATE_BYTES / 40)
-    assert not leader.run_until(-36.25).predicted_updates
-    assert len(leader.run_until(-35.75).predicted_updates) == 9
+    assert not leader.run_until(-43.25).predicted_updates
+    assert len(leader.run_until(-42.75).predicted_updates) == 9
 
 
 def test_each_further_prediction_waits_twice_as_long():

@@ -11,6 +11,7 @@ from swarmledger import tuning
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import FULL_OWNER_WEIGHT, StudyState
+from swarmledger.protocol.deadlines import compute_median_link_rate
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.reports import Progress, Status
 
@@ -100,7 +101,8 @@ def find_slow_machines(state: StudyState, online: Mapping[Key, Observation], upd
     Every round waits for the slowest submission, and an owner's work would double it. Without that work a member's
     submission is shorter, so a member that owns no chunks must be nearly as fast as the median to get some again.
 
-    A secure round also waits for every upload, so a submission that is shorter than its upload delays nothing.
+    A secure round also waits for every upload, so a submission that is shorter than its upload delays nothing. Nor
+    does one that is shorter than the download of a majority with slower links.
     """
     members = state.members
     ratios = _compute_rate_ratios([key for key in online if key in members], online, tuning.SIMILAR_RATE_RATIO)
@@ -110,11 +112,14 @@ def find_slow_machines(state: StudyState, online: Mapping[Key, Observation], upd
     if not seconds or (members.group_count > 1 and not state.settings.close_early):
         return set()
     median_seconds = statistics.median(seconds.values())
+    median_rate = compute_median_link_rate(online.values()) or math.inf
 
     def is_slow(key: Key) -> bool:
         owner_seconds = seconds[key] * (1 if state.owner_weights[members.indices[key]] else 2)
-        upload_seconds = update_bytes / (progresses[key].link_bytes_per_second or math.inf)
-        if state.settings.secure_aggregation and owner_seconds < upload_seconds:
+        rate = progresses[key].link_bytes_per_second or math.inf
+        if state.settings.secure_aggregation and owner_seconds < update_bytes / rate:
+            return False
+        if median_rate < tuning.SIMILAR_RATE_RATIO * rate and owner_seconds < update_bytes / median_rate:
             return False
         if not state.owner_weights[members.indices[key]]:
             return seconds[key] > median_seconds + tuning.RETURNING_OWNER_MARGIN_SECONDS

@@ -30,8 +30,9 @@ from swarmledger.protocol.reports import PredictedUpdate
 _MAX_MASKED_PREDICTION_COUNT = 2
 # Before the margin.
 _MAX_EARLY_MASKED_PREDICTION_COUNT = 1
-# A punctual site has announced its update when this part of the common lead time remains.
-_PUNCTUAL_LEAD_FRACTION = 0.9
+# A punctual site has announced its update after this part of the common lead time, or after the maximum delay.
+_PUNCTUAL_DELAY_FRACTION = 0.1
+_MAX_PUNCTUAL_DELAY_SECONDS = 1.0
 
 
 class ListPredictor:
@@ -59,7 +60,8 @@ class ListPredictor:
         draft = self._draft
         table = self._table
         selection = self._collector.selection
-        margin_seconds = max(get_margin_seconds(self._state.settings), _PUNCTUAL_LEAD_FRACTION * common_lead_seconds)
+        delay_seconds = min(_PUNCTUAL_DELAY_FRACTION * common_lead_seconds, _MAX_PUNCTUAL_DELAY_SECONDS)
+        margin_seconds = max(get_margin_seconds(self._state.settings), common_lead_seconds - delay_seconds)
         is_in_margin = draft.now >= draft.deadline - margin_seconds
         is_masked = self._state.settings.secure_aggregation
         if (is_masked and not draft.plan.scale) or not (is_in_margin or table.streaming.keys() >= table.training):

@@ -41,11 +41,14 @@ def compute_common_lead_seconds(
 
     The commit needs a majority's downloads, which cannot start before the last update does. A faster site that trained
     until its own upload was due would wait that much longer afterwards, and so would every other site. A secure round
-    downloads nothing before its deadline. See journal/slow-majority.md.
+    downloads nothing before its deadline. The rate is a peak, so it gets the margin of any estimate.
+    See journal/slow-majority.md.
     """
     if settings.secure_aggregation or (rate := compute_median_link_rate(observations)) is None:
         return 0.0
-    return min(update_bytes / rate, _MAX_COMMON_LEAD_INTERVALS * settings.round_interval_seconds)
+    return min(
+        tuning.ESTIMATE_MARGIN * update_bytes / rate, _MAX_COMMON_LEAD_INTERVALS * settings.round_interval_seconds
+    )
 
 
 def compute_lead_seconds(
