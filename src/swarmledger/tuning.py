@@ -63,6 +63,8 @@ MAX_SLOW_MACHINE_FRACTION = 1 / 8
 ENDED_UPLOAD_FRACTION = 0.05
 # A source whose receivers lack more than this percentage of its chunks has hardly begun.
 LAGGING_PERCENT = 50
+# Once the median owner has this percentage left to deliver, the rest of a slower one's chunks may move.
+NEARLY_GATHERED_PERCENT = 25
 # Beside two round trips, the time that new owners need to pull the moved chunks. A shorter predicted delay is accepted.
 MIN_MOVE_SECONDS = 0.2
 # The part of the other owners' time by which an owner may lag: their spread, and the age of the reports.

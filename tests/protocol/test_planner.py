@@ -162,7 +162,7 @@ def test_upload_that_has_ended_since_its_report_keeps_its_chunks(report_age_seco
 def test_a_quarter_of_the_owners_keep_their_chunks():
     leader = Leader()
     owners = Owners(leader.state.members, leader.state.owner_weights)
-    assert len(owners.move_chunks(dict.fromkeys(ALL, math.inf), dict.fromkeys(ALL), 1).indices) == 3
+    assert len(owners.move_chunks(dict.fromkeys(ALL, math.inf), dict.fromkeys(ALL), 1, {}).indices) == 3
 
 
 @pytest.mark.parametrize(("slowest_link", "move_time"), [({}, 2.25), (SLOW_LINK, 23)])
@@ -395,7 +395,7 @@ def test_chunks_of_the_last_site_move_while_it_submits(
 def test_lagging_owner_keeps_its_chunks_among_many_peers_on_one_machine(link_rate, expected_owners):
     members = MemberSet([create_member(index) for index in range(130)], max_group_size=64)
     sites = dict.fromkeys(range(130), SimpleNamespace(link_bytes_per_second=link_rate))
-    owners = Owners(members, bytes([4]) * 130).move_chunks({1: 5.0, 2: math.inf}, sites, 20_000_000)
+    owners = Owners(members, bytes([4]) * 130).move_chunks({1: 5.0, 2: math.inf}, sites, 20_000_000, {})
     assert owners.excluded == expected_owners
 
 

@@ -24,13 +24,29 @@ def predict_delays(sites: Mapping[int, Progress | None]) -> dict[int, float]:
     }
 
 
+def project_owner_delays(missing_percents: Mapping[int, int], gather_seconds: float) -> dict[int, float]:
+    """Return how long after the median owner each one will have delivered its chunks, even at the median pace.
+
+    The result is empty until the median owner has nearly finished, because a late move repeats the fewest uploads.
+    """
+    median_percent = statistics.median_low(missing_percents.values() or [100])
+    if median_percent > tuning.NEARLY_GATHERED_PERCENT:
+        return {}
+    return {index: gather_seconds * (percent - median_percent) / 100 for index, percent in missing_percents.items()}
+
+
 def find_awaited_sources(reports: Iterable[Mapping[int, int]], min_percent: int = 0) -> dict[int, bool]:
     """Return whether most receivers lack more than `min_percent` of each source. `reports` are of one stage."""
+    return {source: percent > min_percent for source, percent in compute_missing_percents(reports).items()}
+
+
+def compute_missing_percents(reports: Iterable[Mapping[int, int]]) -> dict[int, int]:
+    """Return what the median receiver lacks of each source."""
     percents = collections.defaultdict(list)
     for report in reports:
         for source, percent in report.items():
             percents[source].append(percent)
-    return {source: statistics.median_low(values) > min_percent for source, values in percents.items()}
+    return {source: statistics.median_low(values) for source, values in percents.items()}
 
 
 def find_lagging_sources(reports: Iterable[Mapping[int, int]], min_percent: int = 0) -> list[int]:

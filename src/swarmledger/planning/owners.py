@@ -145,12 +145,17 @@ class Owners:
         return self if excluded == self.excluded else Owners(self._members, self.weights, excluded)
 
     def move_chunks(
-        self, delays: Mapping[int, float], sites: Mapping[int, Progress | None], update_bytes: int
+        self,
+        delays: Mapping[int, float],
+        sites: Mapping[int, Progress | None],
+        update_bytes: int,
+        missing_percents: Mapping[int, int],
     ) -> "Owners":
         """Exclude the owners whose delay, in seconds, exceeds the time that `sites` need to upload their chunks again.
 
         A group with one of `sites` keeps `MIN_OWNER_FRACTION` of its owners. An offline site has no `Progress`, and a
-        move in its group loses its update, so that the whole merge is repeated.
+        move in its group loses its update, so that the whole merge is repeated. Of an owner in `missing_percents`, only
+        that part is uploaded again.
         """
         group_count = self._members.group_count
         counts = self.group_counts.copy()
@@ -167,7 +172,8 @@ class Owners:
             group = index % group_count
             min_count = tuning.MIN_OWNER_FRACTION * sum(map(bool, self.weights[group::group_count]))
             is_removable = group not in groups or counts[group] - 1 >= min_count
-            repeated_fraction = 1 if group in offline_groups else (len(moved) + 1) / self.group_counts[group]
+            share_count = sum(missing_percents.get(owner, 100) for owner in (*moved, index)) / 100
+            repeated_fraction = 1 if group in offline_groups else share_count / self.group_counts[group]
             if is_removable and delays[index] > repeated_fraction * upload_seconds:
                 counts[group] -= 1
                 moved.append(index)

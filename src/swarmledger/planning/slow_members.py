@@ -17,11 +17,13 @@ from swarmledger import tuning
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.planning.bottlenecks import (
+    compute_missing_percents,
     count_waiting_receivers,
     find_awaited_sources,
     find_bottlenecks,
     find_lagging_sources,
     predict_delays,
+    project_owner_delays,
 )
 from swarmledger.planning.collection import UpdateCollector
 from swarmledger.planning.degraded_members import find_slow_ends
@@ -34,8 +36,9 @@ from swarmledger.planning.owners import (
     find_slow_machines,
 )
 from swarmledger.planning.plan import Phase, PlanDraft
-from swarmledger.protocol.deadlines import get_grace_seconds
+from swarmledger.protocol.deadlines import compute_median_link_rate, get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
+from swarmledger.protocol.input_backups import has_input_backups
 from swarmledger.protocol.reports import MergeProgress, Progress
 
 # A new plan waits for an event loop this often: for the report, the directive, and a request and a reply in each of the
@@ -71,6 +74,10 @@ class SlowMemberHandler:
     def _queue_seconds(self) -> float:
         """What a move or a drop costs on saturated machines, whatever the links' rates are."""
         return _REPLAN_MESSAGE_COUNT * self._detector.lag_seconds
+
+    @property
+    def _min_move_seconds(self) -> float:
+        return tuning.MIN_MOVE_SECONDS + 2 * self._detector.round_trip_seconds
 
     def compute_next_weights(self, next_members: MemberSet) -> bytes:
         """Return the entry's owner weights. They also choose the next leader, so slow members get none."""
@@ -147,7 +154,7 @@ class SlowMemberHandler:
     def _handle_bottlenecks(self, reports: list[MergeProgress]) -> None:
         """A bottleneck is expected to need as long again as it has lagged, unless its own estimate is longer."""
         draft = self._draft
-        members = self._members
+        members, owners = self._members, draft.owners
         timeout_seconds = self._detector.timeout_seconds
         grace_seconds = max(get_grace_seconds(self._state.settings), tuning.MIN_GRACE_TIMEOUTS * timeout_seconds)
         grace_seconds += self._queue_seconds
@@ -175,6 +182,20 @@ class SlowMemberHandler:
             self._collector.drop_slow_sites(members.get_group(index % members.group_count))
             delays[index] = math.inf
         self._move_chunks(delays)
+        # An owner that waits for a slow upload is not slow itself, and a move would lengthen that upload.
+        if draft.owners is owners and not uploaders:
+            self._move_last_chunks(reports)
+
+    def _move_last_chunks(self, reports: list[MergeProgress]) -> None:
+        """Spread the rest of the slower owners' chunks, for which all members would wait. Heirs hold the others."""
+        members, detector = self._members, self._detector
+        rate = compute_median_link_rate(detector.online.values())
+        if rate and members.group_count == 1 and has_input_backups(self._state.settings, len(members)):
+            percents = compute_missing_percents(report.merged_chunks for report in reports)
+            delays = project_owner_delays(percents, self._update_bytes / rate)
+            # The reports are up to a heartbeat interval old.
+            latency_seconds = detector.heartbeat_seconds + self._min_move_seconds
+            self._move_chunks({index: seconds - latency_seconds for index, seconds in delays.items()}, percents)
 
     def _replace_sole_owner(self, index: int) -> bool:
         """Drop only that owner's update if another listed site of its group can own the chunks."""
@@ -264,14 +285,14 @@ class SlowMemberHandler:
     def _predict_delays(self) -> dict[int, float]:
         """An upload has continued since its report, which may be a heartbeat interval old."""
         detector = self._detector
-        min_seconds = tuning.MIN_MOVE_SECONDS + 2 * detector.round_trip_seconds
         delays = {}
         for index, seconds in predict_delays(self._list_sites()).items():
             report_age_seconds = self._draft.now - detector.online[self._members.keys[index]].received_at
-            if seconds - report_age_seconds > min_seconds:
+            if seconds - report_age_seconds > self._min_move_seconds:
                 delays[index] = seconds - report_age_seconds
         return delays
 
-    def _move_chunks(self, delays: Mapping[int, float]) -> None:
+    def _move_chunks(self, delays: Mapping[int, float], missing_percents: Mapping[int, int] | None = None) -> None:
+        draft, sites = self._draft, self._list_sites()
         gains = {index: seconds - self._queue_seconds for index, seconds in delays.items()}
-        self._draft.set_owners(self._draft.owners.move_chunks(gains, self._list_sites(), self._update_bytes))
+        draft.set_owners(draft.owners.move_chunks(gains, sites, self._update_bytes, missing_percents or {}))

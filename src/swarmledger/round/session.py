@@ -7,7 +7,7 @@ which the peer puts into its status. Its `Aggregation` has all that differs betw
 
 import itertools
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -205,7 +205,10 @@ class RoundSession:
                 object_id = self._aggregation.get_object_id(update_id)
                 chunks = self._inputs.get_chunks(object_id)
                 indices = listed_indices if listed_ids.get(site) == update_id else assignment.owned_chunks
-                sources = dict.fromkeys([*indices, *self._input_backups.get(site, ())], site)
+                backups: Iterable[int] = self._input_backups.get(site, ())
+                if reducer and listed_ids.get(site) == update_id and self._state.members.group_count == 1:
+                    backups = reducer.merge.difference.chunks.find_missing(backups)
+                sources = dict.fromkeys([*indices, *backups], site)
                 fetch_specs[object_id] = FetchSpec(Priority.UPDATES, chunks, sources, chunk_bytes)
         if reducer is not None:
             fetch_specs.update(reducer.fetch_specs)
