@@ -120,3 +120,22 @@ def test_scores_stay_apart_and_survive_wipes_before_and_after_the_finish(create_
     bundle_path.write_text(json.dumps(bundle | {"decisions": []}))
     with pytest.raises(HarnessError, match="not one of a member"):
         run_json_command("verify", "--bundle", bundle_path)
+
+
+def test_evaluator_with_a_rolled_back_disk_reads_no_outdated_score(create_study):
+    cluster = create_study(1)
+    member, evaluator = cluster[0], cluster.add_site()
+    run_json_command("member", "add", member.path, evaluator.path / "member.json", "--role", "evaluator")
+    client = Client(evaluator.path)
+    evaluator.start()
+    client.submit_evaluation(1, {"auc": 0.1}, 7)
+    evaluator.take_snapshot()
+    evaluator.start()
+    client.submit_evaluation(1, {"auc": 0.2}, 7)
+    member.kill()
+    evaluator.roll_back_disk()
+    evaluator.start()
+    with pytest.raises(RequestError, match="may have lost scores"):
+        client.get_evaluator_scores(1)
+    member.start()
+    assert wait_until(lambda: client.get_evaluator_scores(1), "the scores") == [create_score(evaluator, 0.2, 7)]

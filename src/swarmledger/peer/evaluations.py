@@ -58,12 +58,14 @@ async def require_scores(peer: Peer, round_number: int) -> None:
 
 
 async def require_own_evaluations(peer: Peer) -> None:
-    """A reboot alone refuses no read, because the other members of a finished study are usually stopped."""
-    voter, state = peer.replica.voter.state, peer.history.state
+    """At a member, a reboot alone refuses no read, because the others of a finished study are usually stopped."""
+    replica, voter, state = peer.replica, peer.replica.voter.state, peer.history.state
     is_replaced = is_known_lost(voter, state, peer.key) or is_unrecorded_copy(voter, state, peer.key)
-    if is_replaced and peer.key not in state.members and not peer.history.has_left(peer.key):
-        # No decision records an evaluator's disk.
-        if not await peer.stepper.wait_until(lambda: is_log_confirmed(peer), peer.replica.detector.timeout_seconds):
+    if peer.key not in state.members and not peer.history.has_left(peer.key):
+        # An evaluator casts no vote, so neither its marker nor another peer shows a rollback of its disk.
+        if not await peer.stepper.wait_until(
+            lambda: is_log_confirmed(peer) or replica.removal_confirmed_at is not None, replica.detector.timeout_seconds
+        ):
             message = "this data directory may have lost scores, and has not read them from a majority of the members"
             raise RequestError("recovering", message)
     # Before format 5, a finished study recorded no new disk.
