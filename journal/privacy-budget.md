@@ -44,3 +44,6 @@ Five peers on three cores of a busy machine, one run: the first reservation took
 - The callback's step count seemed harmless. With `BatchMemoryManager` it counted partial batches, which reveal the sizes of the Poisson samples.
 - Opacus's validator seemed to refuse every BatchNorm. It accepts one without trainable parameters, which still mixes the records.
 - The first callback broadcast its run to the other ranks, which cannot be pickled. Only a trial with two ranks showed that, and it is now a test.
+- A copy of the account seemed safe for a replacement under another name. The site could return to its first name and spend the remainder again: 18 steps of 10, on real peers. Merging two accounts would need the accountant in the state machine, so the replacement now shares the account.
+- "Fix no seed" seemed enough. Hugging Face's Trainer sets 42 by default, and two studies got identical noise. The callback now gives Opacus its own generators. A new seed for each step was rejected, because PyTorch's CPU generator uses 32 bits of it, so noise would repeat.
+- Only buffers seemed to change without noise. An embedding with `max_norm` moved the row of the records' only token by 7.85, and the others by 0.06.

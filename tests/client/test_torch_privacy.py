@@ -186,6 +186,13 @@ def test_callback_refuses_training_without_opacus_poisson_sampling_or_with_metri
         Trainer().begin_training(peer.path, evaluate_model=lambda module: {"loss": 1.0})
 
 
+def test_callback_refuses_an_embedding_that_rescales_the_rows_of_its_inputs(peer):
+    trainer = Trainer()
+    trainer.module[1] = nn.Embedding(10, 4, max_norm=1.0).requires_grad_(False)
+    with pytest.raises(SwarmLedgerError, match="remove max_norm"):
+        trainer.begin_training(peer.path, local_tensors=["1.weight"])
+
+
 def step_original_optimizer(trainer):
     trainer.compute_gradients()
     trainer.optimizer.original_optimizer.step()

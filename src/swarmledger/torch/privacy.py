@@ -64,6 +64,7 @@ class PrivacyMonitor:
         """`optimizers` are those that the callback knows of."""
         self.release()
         optimizer = self._optimizer = _find_private_optimizer(self._module, optimizers)
+        _check_embeddings(self._module)
         accountant_hook = optimizer.step_hook
         loaders = [item for item in find_instances(DataLoader) if "DPDataLoader" in get_class_names(item)]
         self._sampling_rate = _get_sampling_rate(accountant_hook, loaders)
@@ -194,6 +195,15 @@ def _find_private_optimizer(module: torch.nn.Module, optimizers: Sequence[Optimi
             "PrivacyEngine.make_private before on_train_begin, and pass its optimizer to the callback"
         )
     return found[0]
+
+
+def _check_embeddings(module: torch.nn.Module) -> None:
+    for name, layer in module.named_modules():
+        if isinstance(layer, torch.nn.Embedding | torch.nn.EmbeddingBag) and layer.max_norm is not None:
+            raise SwarmLedgerError(
+                f"a study with [privacy] refuses the layer {name!r}, whose forward pass rescales the rows of the "
+                "records' indices without noise; remove max_norm"
+            )
 
 
 def _seed_generators(optimizer: Any, loaders: Sequence[Any]) -> None:
