@@ -4,6 +4,7 @@ Usage: python -m experiments.approval_time FOUNDER_COUNT JOINER_COUNT idle|busy|
 
 `idle` and `busy` time `cluster approve --all` for a setting, joins and removals. With `busy`, every founder submits an
 update as soon as it has the previous model. `evaluations` alternates such rounds with and without a score of each site.
+The leaders' events follow, each with its second: l(eading), s(ealed) updates, b(atched) commands and d(ecided).
 """
 
 import collections
@@ -31,6 +32,8 @@ from harness.polling import wait_until
 from harness.processes import raise_open_file_limit, run_command, run_json_command
 from harness.site import Site, format_site_name
 from swarmledger import Client
+from swarmledger.client.http import ApiConnection
+from swarmledger.errors import SwarmLedgerError
 
 _BASE_PORT = 10000
 _PARAMETER_COUNT = 1_000_000
@@ -88,7 +91,10 @@ def print_leader_events(directory: Path, start_time: float) -> None:
 
 def measure_step(name: str, proposer: Site, bodies: list[dict], is_applied: Callable[[], bool]) -> None:
     def post_proposal(body: dict) -> None:
-        wait_until(lambda: proposer.request("POST", "/v1/proposals", body, 60), "a proposal", 120)
+        try:
+            ApiConnection.from_site(proposer.path).request_command("POST", "/v1/proposals", body)
+        except SwarmLedgerError as error:
+            print(f"{name}: a proposal failed: {summarize_messages([str(error)])}", flush=True)
 
     start_time = time.time()
     with ThreadPoolExecutor(len(bodies)) as executor:
