@@ -43,7 +43,7 @@ def delete_read_back_check() -> None:
 def delete_download_digest_check() -> None:
     """The read-back compares the same digests, so it has to go too."""
     delete_read_back_check()
-    _replace_attribute(checksums, "hash_chunks", lambda chunks: [_AnyDigest()] * len(chunks))
+    _replace_attribute(checksums.ChunkVerifier, "find_wrong_received_chunk", lambda *arguments: None)
 
 
 def delete_update_origin_check() -> None:
