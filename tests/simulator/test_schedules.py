@@ -46,8 +46,8 @@ def test_schedules_with_stalling_members_pass():
 
 @pytest.mark.slow
 def test_schedules_with_wrong_values_pass():
-    """In 500076 a site loses its update's only chunk."""
-    counters = assert_seeds_pass([*range(FIRST_COMPUTE_FAULT_SEED, FIRST_COMPUTE_FAULT_SEED + 10), 500_076])
+    """In 500076 a site loses its update's only chunk. In 561009 the verification of a removal is repeated."""
+    counters = assert_seeds_pass([*range(FIRST_COMPUTE_FAULT_SEED, FIRST_COMPUTE_FAULT_SEED + 10), 500_076, 561_009])
     assert counters["fault bit_flip"] > 0 and counters["fault wrong_kernel"] > 0
 
 

@@ -14,6 +14,7 @@ only an offline leaver may hold needs the same acceptance as a model.
 
 import dataclasses
 import functools
+import math
 from collections.abc import Callable, Set
 
 from swarmledger.archive.copy_survey import CopySurvey
@@ -63,6 +64,7 @@ class RemovalReadiness:
         self._job = context.create_job()
         self._removals: dict[bytes, RemoveMember | ReplaceMember] = {}
         self._verification = _Verification(0.0, [])
+        self._is_verifying = False
         self._accepted_losses: list[tuple[Change, set[bytes]]] = []
 
     def accept_model_loss(self, change: Change) -> None:
@@ -107,9 +109,14 @@ class RemovalReadiness:
             self._verification = _Verification(self._context.get_time(), [*held_rounds, *self._files.store.manifests])
         if self._removals and self._job.is_idle:
             unsafe_rounds, _ = self._find_unsafe_rounds()
-            if self._verification.unread_ids or unsafe_rounds:
+            self._is_verifying = bool(self._verification.unread_ids or unsafe_rounds)
+            if self._is_verifying:
                 self._job.start(self._verify_copies(self._verification, unsafe_rounds))
                 self._job.delay(self._context.get_timeout_seconds() / HEARTBEATS_PER_TIMEOUT)
+
+    def get_deadline(self) -> float:
+        """A verification is repeated after a delay, so the ticks continue until it is complete."""
+        return -math.inf if self._removals and self._is_verifying else math.inf
 
     def _list_prefixes(self, is_ready: Callable[[Key, Set[bytes]], bool]) -> tuple[bytes, ...]:
         """`is_ready` gets a leaver, and the hashes of the models whose loss is accepted for its removal."""

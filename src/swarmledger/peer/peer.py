@@ -361,6 +361,7 @@ class Peer:
             self.rpc.get_deadline(timeout_seconds),
             self._site_commands.get_deadline(),
             self._disk_watchdog.get_deadline(),
+            self.removal_readiness.get_deadline(),
             -math.inf if self._is_downloading or not self.maintenance.can_store_model else math.inf,
         )
 
