@@ -1,6 +1,8 @@
 """One faulty machine changes no committed bit. The simulator compares every committed model with the reference."""
 
 import asyncio
+import contextlib
+import functools
 import itertools
 import math
 
@@ -210,6 +212,41 @@ def test_fault_that_begins_inside_a_merge_and_passes_the_self_test_repeats_the_m
         assert list_faulty_names(study) == {site.name} and not get_latest_entry(study).excluded
 
     assert_scenario_passes(run_scenario, 3, parameter_count=20_000)
+
+
+@pytest.mark.parametrize("is_crashing", [False, True], ids=["slow_after_a_late_fault", "crash_after_an_early_fault"])
+def test_wrong_chunks_of_an_owner_that_never_reaches_its_last_chunk_are_replaced(monkeypatch, is_crashing):
+    """The leader moves the owner's last chunks, and the members keep those that they have gathered."""
+    monkeypatch.setattr("swarmledger.round.merge.get_max_batch_bytes", lambda _: 1024)
+
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        await asyncio.sleep(0.05)
+        site = next(site for site in study.sites if site.key != study.checker.state.next_leader)
+        runtime, faults = site.peer.data._services.context.runtime, contextlib.ExitStack()
+        run_blocking = runtime.run_blocking
+
+        async def delay_merge_job(function):
+            if isinstance(function, functools.partial) and function.func.__name__ == "compute_batches":
+                job_indices, owned_indices = function.args[0], site.peer.data.session._reducer.merge.summed_chunks
+                if owned_indices[-1] in job_indices:
+                    await asyncio.sleep(0.5)
+                    last_job_started.set()
+                    await asyncio.sleep(60)
+                elif owned_indices[0 if is_crashing else 8] in job_indices:
+                    await asyncio.sleep(0 if is_crashing else 0.1)
+                    faults.enter_context(inject_compute_fault("shared_sum", site))
+            return await run_blocking(function)
+
+        runtime.run_blocking, last_job_started = delay_merge_job, asyncio.Event()
+        with faults:
+            if is_crashing:
+                await wait_until(study, lambda: last_job_started.is_set() or list_faulty_names(study), "the last job")
+                site.stop_process(loses_power=False)
+            await wait_for_more_rounds(study, 1)
+        assert is_crashing or list_faulty_names(study) == {site.name}
+
+    assert_scenario_passes(run_scenario, 16 if is_crashing else 5, parameter_count=40_000 * (1 + 2 * is_crashing))
 
 
 @pytest.mark.parametrize("job_seconds", [1e-5, 0.05], ids=["first_result", "last_result"])

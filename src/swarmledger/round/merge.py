@@ -241,6 +241,13 @@ class Merge:
                 if job_indices:
                     await run_job(job_indices, batch_count)
 
+        async def verify_after_move() -> None:
+            """The members keep the chunks that this owner has delivered before the leader moved the others."""
+            while True:
+                await self._inputs.changed.wait_until(lambda: check.is_started and not indices)
+                await self._runtime.run_blocking(check.verify_stage)
+                await self._inputs.changed.wait_until(lambda: indices)
+
         # Wake the readers of `output`, because a cancelled stage's job may have stored chunks without notifying them.
         output.changed.notify()
-        await run_until_first(*(run_jobs() for _ in range(count_merge_jobs(self._runtime))))
+        await run_until_first(*(run_jobs() for _ in range(count_merge_jobs(self._runtime))), verify_after_move())

@@ -67,6 +67,7 @@ class StageCheck:
         self._deferred_samples: set[Callable[[], None]] = set()
         """Those that have not passed yet."""
         self._is_ending = False
+        self.is_started = False
 
     def compute_chunks(
         self,
@@ -84,7 +85,7 @@ class StageCheck:
         sample = self._select_sample(indices, base, last_index)
         results = self._compute_until_verified(base, indices, compute, sample, verify_inputs)
         if last_index in indices:
-            self._verify_stage()
+            self.verify_stage()
         return results
 
     def compute_and_store(
@@ -101,6 +102,10 @@ class StageCheck:
         An encoding ends when all its jobs have returned. A merge ends when `last_index` is stored, so that batch first
         repeats the unfinished samples: a job cannot wait for another.
         """
+        is_first_batch, self.is_started = not self.is_started, True
+        if self._is_merge and is_first_batch and last_index not in indices:
+            # The members keep the chunks of an owner that fails before its last one.
+            self._health.verify_study_kernels(is_merge_tested=True)
         is_large = base.content.layout.chunk_count >= _MIN_DEFERRING_CHUNK_COUNT
         if not is_large or self._samples_all_chunks or (self._is_merge and last_index in indices):
             return store(self.compute_chunks(base, indices, compute, last_index, verify_inputs))
@@ -115,7 +120,7 @@ class StageCheck:
                 raise self._health.record_fault(f"a stored result of the chunks {sorted(sample)} is wrong")
 
         self._deferred_samples.add(verify_sample)
-        # `_verify_stage` sets this flag before it reads the set, so at least one of the two jobs runs the sample.
+        # `verify_stage` sets this flag before it reads the set, so at least one of the two jobs runs the sample.
         is_deferred = not self._is_ending
         if is_deferred:
             store(results)
@@ -124,13 +129,14 @@ class StageCheck:
         if not is_deferred:
             store(results)
         if last_index in indices:
-            self._verify_stage()
+            self.verify_stage()
 
     @property
     def _samples_all_chunks(self) -> bool:
         return self._is_exhaustive or self._health.is_faulty
 
-    def _verify_stage(self) -> None:
+    def verify_stage(self) -> None:
+        """Run the checks that end a stage. The caller does so if the stage ends without its `last_index`."""
         if self._is_merge:
             self._is_ending = True
             for verify_sample in self._deferred_samples.copy():
