@@ -18,7 +18,7 @@ None of the rejected options was built.
 | A consortium | A separate site that joins one study | A role in the consortium: the site would read every study's proposal, and need consents, drafts and a budget. |
 | Statistics | An evaluator reads the totals, and contributes to none | Contributors are a bitmap over the members, which an evaluator's removal in a decision would have to abandon too. |
 
-No voter's rule reads the evaluators, so the models in `spec/` are unchanged. The plan in ledger-format-5.md had the role in the admission, which would not have worked after the finish.
+No promise, vote or majority counts an evaluator. Only the validity of commands and proposals reads the list, which follows from the committed records like the rest of the state. So the models in `spec/` are unchanged. The plan in ledger-format-5.md had the role in the admission, which would not have worked after the finish.
 
 ## An evaluator delayed the rounds
 

@@ -11,6 +11,9 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import AddEvaluator, RemoveEvaluator, RemoveMember, SetLifecycle
 from swarmledger.peer.evaluations import create_scoreboard, require_own_evaluations, submit_evaluation
 from swarmledger.peer.view import get_peer_state
+from swarmledger.protocol.requests import ChunkReply, ModelChunkRequest
+from swarmledger.transfer.chunks import EncodedChunk
+from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_proposal_requests import open_round, propose_at_sites, start_joiner
 
@@ -55,6 +58,37 @@ def test_rounds_do_not_wait_for_a_slow_evaluator(bytes_per_second):
         assert not any(entry.awaited_keys for entry in study.checker.entries.values())
 
     assert_scenario_passes(run_scenario, 3, joiner_count=1, parameter_count=12_000, close_early=True)
+
+
+def test_evaluator_is_refused_the_chunks_of_an_uncommitted_merge():
+    """Two merges of one round, or the patch between them, would reveal an update."""
+
+    async def run_scenario(study):
+        members, evaluator = await admit_evaluator(study)
+        start_joiner(study, evaluator)
+        await wait_for_more_rounds(study, 3)
+        site, base_hash = members[0], study.checker.state.model_hash
+        await wait_until(study, lambda: base_hash in site.peer.store.held, "the committed model")
+
+        async def request_chunk(caller, merge_id, model_hash):
+            async def send_request():
+                request = ModelChunkRequest(merge_id, model_hash, [0], base_hash)
+                with contextlib.suppress(RpcError):
+                    return await caller.peer.rpc.call(site.key, request, ChunkReply)
+
+            return await study.loop.start_task(caller.process, send_request())
+
+        assert await request_chunk(evaluator, b"", base_hash)
+        difference = site.peer.data.session._replace_difference(b"m" * 32)
+        difference.chunks.store_chunk(0, EncodedChunk(b"uncommitted", b"d" * 32, "int8"))
+        difference.set_model_hash(b"h" * 32)
+        for merge_id, model_hash in (b"m" * 32, b""), (b"", b"h" * 32), (b"m" * 32, base_hash):
+            expected = await request_chunk(members[1], merge_id, model_hash)
+            assert expected[0].chunks[0][1] == b"d" * 32
+            reply = await request_chunk(evaluator, merge_id, model_hash)
+            assert reply is None or reply[0] != expected[0]
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1, compression="int8")
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -1,6 +1,6 @@
 """Evaluators: sites that follow the ledger and score models, and are outside the member set.
 
-An evaluator is admitted and removed by an ordinary proposal. No voter's rule reads the evaluators, so such a proposal
+An evaluator is admitted and removed by an ordinary proposal. No majority counts an evaluator, so such a proposal
 needs no entry: the decision or entry that completes its majority applies it, after that record's commands. Decisions
 continue after the finish, and so do these changes.
 """

@@ -4,7 +4,7 @@
 |---|---|---|---|
 | Member | all | all | all |
 | Learner (an approved joiner) | all | all | reads proposals |
-| Evaluator | all | all | reads proposals |
+| Evaluator | all | all committed ones | reads proposals |
 | Former evaluator | up to its removal | none | none |
 | Former member | up to its last round | the model of its last round | none |
 | Any other | none | none | none |
@@ -99,10 +99,22 @@ class Gateway:
         if isinstance(request, ModelChunkRequest) and not self._may_read_all(source):
             # A delta against a later model would reveal that model.
             request = msgspec.structs.replace(request, merge_id=b"", base_hash=b"")
+        if isinstance(request, ModelChunkRequest) and source in self._history.state.evaluators:
+            request = self._restrict_to_committed_models(request)
         reply = await self._refuse_on_error(functools.partial(self._serve_request, source, request))
         if isinstance(reply, BulkReply):
             return BulkReply(functools.partial(self._refuse_on_error, reply.produce))
         return reply
+
+    def _restrict_to_committed_models(self, request: ModelChunkRequest) -> ModelChunkRequest:
+        """An uncommitted merge differs from its round's model by an update, and a patch or a delta would reveal it."""
+        is_model_committed, is_base_committed = (
+            value and value in reversed(self._history.model_hashes) for value in (request.model_hash, request.base_hash)
+        )
+        if not is_model_committed:
+            raise RpcError(f"no entry of this peer has the model_hash {request.model_hash.hex()!r}")
+        base_hash = request.base_hash if is_base_committed else b""
+        return msgspec.structs.replace(request, merge_id=b"", base_hash=base_hash, superseded_merge_id=b"")
 
     def _may_read_all(self, key: Key) -> bool:
         """The members may have ended a learner's or an evaluator's access while this peer had no quorum."""
