@@ -120,5 +120,10 @@ def test_peer_recognizes_weight_decay_within_the_bounds_of_the_harness(step_coun
         values = (base * (1 - rate + deviation * generator.uniform(-1, 1, base.shape))).astype("f4")
         must, may = (_is_decayed(base.ravel(), values.ravel(), step_count, is_certain) for is_certain in (True, False))
         assert must <= is_decayed(values, step_count=step_count) <= may, (rate, deviation)
+        # Between the harness's bounds, the limits of the rates' spread decide.
+        rates = 1 - values.astype("f8") / base
+        max_spread = max(min(2**-13, rates.min() / 4), min(step_count * 2**-23, rates.min()))
+        expected = 0 < rates.max() < 1 and np.ptp(rates) <= max_spread
+        assert is_decayed(values, step_count=step_count) == expected, (rate, deviation)
         outcomes.add((must, may))
     assert outcomes >= {(True, True), (False, False)}
