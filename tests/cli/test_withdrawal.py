@@ -80,4 +80,7 @@ def test_audit_names_the_model_without_a_site_across_a_revert_and_a_successor(tm
         (consortium[0].path / file_name).rename(Path("other") / file_name)
     successor_path.rename(moved_path := Path("other/studies/second"))
     assert "--predecessor" in cli.get_error("audit", moved_path, "--without", name)
-    assert "--continue-from" in cli.get_output("audit", moved_path, "--without", name, "--predecessor", path)
+    output = cli.get_output("audit", moved_path, "--without", name, "--predecessor", path)
+    assert f"--members {peers[0].name},{peers[1].name}`" in output
+    output = cli.get_output("audit", moved_path, "--without", name, "--without", peers[1].name, "--predecessor", path)
+    assert f"--members {peers[0].name}`" in output

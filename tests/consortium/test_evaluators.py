@@ -6,7 +6,7 @@ from harness import HarnessError
 from swarmledger import Client
 from tests.consortium.test_isolation import SHORT_IDLE_COMMAND, wait_for_suspension
 from tests.faults.test_evaluators import admit_evaluator, create_score
-from tests.support.cluster import PeerProcess, run_command
+from tests.support.cluster import PeerProcess, run_command, run_json_command, wait_until
 
 
 @pytest.mark.slow
@@ -35,4 +35,13 @@ def test_evaluator_resumes_a_suspended_study_and_scores_it(create_consortium):
     client.submit_evaluation(client.get_model().round, {"auc": 0.6}, 7)
     evaluator.kill()
     wait_for_suspension(study)
+    members = run_json_command("member", "list", study[2].path)["members"]
+    assert [member["online"] for member in members] == [True] * 3
     assert Client(study[2].path).get_evaluator_scores(2) == [create_score(evaluator, 0.6, 7)]
+
+    proposal_id = run_json_command("study", "delete", study[0].path)["proposal_id"]
+    consortium.approve_proposal(proposal_id, [consortium[1]])
+    wait_until(lambda: all(consortium.get_states(peer) == {"study": "deleted"} for peer in consortium[:3]))
+    evaluator.start()
+    (warning,) = wait_until(lambda: [item for item in evaluator.get_status()["warnings"] if "majority" in item])
+    assert "if they have deleted the study" in warning

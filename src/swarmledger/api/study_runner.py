@@ -76,6 +76,8 @@ class StudyRunner:
         self._reconciler: MemberReconciler | None = None
         self._active_at = self._resumed_at = -math.inf
         """When this site, and when another one, last needed the peer."""
+        self._members_due_at = -math.inf
+        """Until then, a request that needs the other members waits for them to resume."""
         self._model_source: StudyRunner | None = None
         self._scored_position = 0, -1
         self._changed = Signal()
@@ -174,10 +176,11 @@ class StudyRunner:
         if get_peer_state(peer) == "learner" and self._has_finished_without_site():
             raise RequestError("finished", f"the study {self.name!r} has finished before it could admit this site")
         was_passive, peer.links.is_passive = peer.links.is_passive, False
-        if (was_suspended or was_passive) and request.method != "GET":
-            await peer.stepper.wait_until(
-                functools.partial(self._are_members_resumed, peer), 3 * peer.replica.detector.timeout_seconds
-            )
+        if was_suspended or was_passive:
+            self._members_due_at = self._root.now + 3 * peer.replica.detector.timeout_seconds
+        needs_members = request.method != "GET" or request.path == "/v1/members"
+        if needs_members and (wait_seconds := self._members_due_at - self._root.now) > 0:
+            await peer.stepper.wait_until(functools.partial(self._are_members_resumed, peer), wait_seconds)
 
     def _are_members_resumed(self, peer: Peer) -> bool:
         """They resume at the first hello, and accept the next connection. The wait for them counts as activity."""

@@ -98,10 +98,12 @@ def _print_model_without(result: dict[str, Any], as_json: bool) -> None:
     for note in result["notes"]:
         print_line(note)
     arguments = f"{shlex.quote(result['directory'])} --round {result['round']}"
+    names = result["successor_members"]
+    successor_arguments = arguments if names is None else f"{arguments} --members {shlex.quote(','.join(names))}"
     advice = {
         "none": "The study's newest model needs no revert.",
         "revert": f"To continue from this model, a majority runs `swarmledger study revert {arguments}`.",
-        "successor": f"No revert can reach this model. Found a successor with `--continue-from {arguments}`.",
+        "successor": f"No revert can reach this model. Found a successor with `--continue-from {successor_arguments}`.",
     }
     print_line(advice[result["next_step"]])
 

@@ -143,6 +143,7 @@ def _describe_model(studies: Sequence[_Study], study: _Study, round_number: int)
         "round": round_number,
         "model_hash": model_hash.hex(),
         "next_step": _choose_next_step(studies[0], study, round_number),
+        "successor_members": _list_successor_members(studies[0]),
         "affected_rounds": {
             item.name: rounds
             for item in studies
@@ -150,6 +151,14 @@ def _describe_model(studies: Sequence[_Study], study: _Study, round_number: int)
         },
         "notes": notes,
     }
+
+
+def _list_successor_members(study: _Study) -> list[str] | None:
+    """Without `--members`, a consortium's successor would also invite the withdrawn sites. Other studies give None."""
+    if study.reader.genesis.origin is None:
+        return None
+    withdrawn_keys = study.withdrawn_keys
+    return sorted(member.name for member in study.history.state.members if member.key not in withdrawn_keys)
 
 
 def _choose_next_step(newest_study: _Study, study: _Study, round_number: int) -> str:

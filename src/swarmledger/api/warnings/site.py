@@ -59,11 +59,16 @@ def check_admission(view: PeerView) -> Iterator[Alert]:
 
 
 def check_evaluator(view: PeerView) -> Iterator[Alert]:
+    """The members of a consortium run no peer for a deleted study, so none can report the deletion."""
     if not (view.has_quorum or view.is_starting):
+        deletion_text = (
+            "if they have deleted the study, stop this peer; otherwise " if view.history.genesis.origin else ""
+        )
         yield Alert(
             "no_quorum",
             f"the evaluator {view.name} does not reach a majority of the members, so it can neither download nor score "
-            "a model; ask them to start their peers, or add a current member's address to `seeds` in peer.toml",
+            f"a model; {deletion_text}ask them to start their peers, or add a current member's address to `seeds` in "
+            "peer.toml",
         )
 
 
