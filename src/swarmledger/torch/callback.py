@@ -19,6 +19,7 @@ from swarmledger.client.task import Outcome
 from swarmledger.client.update import Metrics, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.evaluation import use_mode
+from swarmledger.torch.garbage_collection import defer_collections
 from swarmledger.torch.local_files import find_state_directory
 from swarmledger.torch.local_sync import LocalTensorSync
 from swarmledger.torch.metric_schedule import RoundScore
@@ -325,7 +326,7 @@ class SwarmCallback:
             self._set_progress(round_fraction)
             self.guard.schedule_full_check()
         else:
-            with self._stop_on_termination():
+            with self._stop_on_termination(), defer_collections():
                 self._synchronize_model()
 
     def _set_progress(self, round_fraction: float) -> None:
