@@ -56,6 +56,16 @@ def read_disk_bytes(site: Site) -> int:
     return 512 * sum(block_counts.values())
 
 
+def read_run_queue_seconds(process_id: int) -> dict[str, float]:
+    """Return how long each thread has been runnable without a core."""
+    seconds = {}
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{process_id}/task").iterdir():
+            with contextlib.suppress(OSError, IndexError):
+                seconds[path.name] = int((path / "schedstat").read_text().split()[1]) / 1e9
+    return seconds
+
+
 def run_trainer(
     interface: str,
     process_index: int,
@@ -152,7 +162,7 @@ def measure_interface(
         stack.callback(trainer.kill)
         trainers.append(trainer)
         pipes.append(pipe)
-    peer, cpu_samples = psutil.Process(sites[0].process.pid), []
+    peer, samples, queue_seconds = psutil.Process(sites[0].process.pid), [], {}
     peaks, deadline = np.zeros(3), time.monotonic() + options.timeout_seconds
     wipe_round = options.wipe_round
     while not all(pipe.poll() for pipe in pipes):
@@ -166,14 +176,19 @@ def measure_interface(
             raise HarnessError(f"a trainer has failed, or has not finished in {options.timeout_seconds:g} s")
         process_ids = trainers[0].pid, sites[0].process.pid
         peaks = np.maximum(peaks, [*map(read_memory_bytes, process_ids), read_disk_bytes(sites[0])])
-        cpu_samples.append((time.time(), sum(peer.cpu_times()[:2])))
+        queue_seconds |= read_run_queue_seconds(peer.pid)
+        machine = psutil.cpu_times()
+        idle_seconds = machine.idle + machine.iowait
+        samples.append((time.time(), sum(peer.cpu_times()[:2]), sum(queue_seconds.values()), idle_seconds))
         time.sleep(_SAMPLING_INTERVAL_SECONDS)
     records = [pipe.recv() for pipe in pipes]
     entries = [sites[0].get_entry(round_number) for round_number in range(options.rounds + 1)]
     blocked_seconds = np.max([record.blocked_seconds for record in records], axis=0).tolist()
     start_time = records[0].start_times[-1]
     phase_times = read_phase_times(site.log_path for site in sites)[options.rounds]
-    cpu_seconds = np.interp([start_time, start_time + blocked_seconds[-1]], *zip(*cpu_samples, strict=True))
+    sample_times, *counters = zip(*samples, strict=True)
+    bounds = start_time, start_time + blocked_seconds[-1]
+    cpu_seconds, run_queue_seconds, idle_seconds = (np.ptp(np.interp(bounds, sample_times, item)) for item in counters)
     return {
         "interface": interface,
         "encoding": options.encoding,
@@ -185,7 +200,9 @@ def measure_interface(
         "blocked_seconds": blocked_seconds,
         "median_blocked_seconds": statistics.median(blocked_seconds[1:] or blocked_seconds),
         "phase_seconds": {phase: max(times) - start_time for phase, times in phase_times.items()},
-        "peer_cpu_seconds": float(cpu_seconds[1] - cpu_seconds[0]),
+        "peer_cpu_seconds": float(cpu_seconds),
+        "peer_run_queue_seconds": float(run_queue_seconds),
+        "idle_core_count": float(idle_seconds / blocked_seconds[-1]),
         "trainer_cpu_seconds": records[0].cpu_seconds[-1],
         "trainer_memory_models": float((peaks[0] - records[0].module_bytes) / model_bytes),
         "peer_memory_models": float(peaks[1] / model_bytes),
