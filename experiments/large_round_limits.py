@@ -1,7 +1,7 @@
 """What limits workload K: `python -m experiments.large_round_limits VARIANT[,VARIANT] ARGUMENTS`.
 
 It runs `benchmarks.large_model ARGUMENTS` with patched peers. Some variants remove a check, to show its cost.
-journal/large-round-limits.md has the results.
+The environment variable BENCHMARK names another module to run. journal/large-round-limits.md has the results.
 """
 
 import itertools
@@ -51,10 +51,10 @@ def double_batches() -> None:
     tuning.LARGE_MODEL_BATCH_COUNT //= 2
 
 
-def use_small_windows() -> None:
+def use_large_windows() -> None:
     from swarmledger import tuning
 
-    tuning.MAX_WRITEBACK_FACTOR = 1
+    tuning.WRITEBACK_WINDOW_BYTES *= 4
 
 
 def use_batch_scheduling() -> None:
@@ -65,7 +65,7 @@ def pin_threads() -> None:
     """Give each of four peers a quarter of the cores, and each thread one of them."""
     site_index = int(next(word for word in sys.orig_argv if "/sites/" in word).rstrip("/")[-1]) % 4
     first_core, *cores = sorted(os.sched_getaffinity(0))[site_index::4]
-    next_cores, run = itertools.cycle(cores), threading.Thread.run
+    next_cores, run = itertools.cycle(cores or [first_core]), threading.Thread.run
     threading.Thread.run = lambda thread: (os.sched_setaffinity(0, [next(next_cores)]), run(thread))[1]
     os.sched_setaffinity(0, [first_core])
 
@@ -76,7 +76,7 @@ VARIANTS = {
     "no-sample": remove_sample,
     "no-other-checks": remove_other_checks,
     "double-batches": double_batches,
-    "small-windows": use_small_windows,
+    "large-windows": use_large_windows,
     "batch-scheduling": use_batch_scheduling,
     "pinned-threads": pin_threads,
 }

@@ -266,9 +266,6 @@ KEPT_DIFFERENCE_COUNT = 3
 MAX_STORED_DIFFERENCE_FRACTION = 1 / 3
 # The full file follows in windows of this size. Two of them delay another fsync by 0.06 s on a disk of 125 MiB/s.
 WRITEBACK_WINDOW_BYTES = 4 * MIB
-# A large model's window is that size once per this many bytes, so the delay stays below 2% of the model's own write.
-WRITEBACK_GROWTH_BYTES = 512 * MIB
-MAX_WRITEBACK_FACTOR = 4
 # How many members outside the neighbors a stalled download asks at a time.
 FALLBACK_HOLDER_COUNT = 8
 # Past this part of a model, a catch-up finishes its download, so that a wrong estimate cannot starve it.

@@ -8,7 +8,7 @@ from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import ChunkFile, ModelFiles, StoredModel
-from swarmledger.storage.ranges import advance_writeback, choose_writeback_bytes
+from swarmledger.storage.ranges import advance_writeback
 from swarmledger.tuning import WRITEBACK_WINDOW_BYTES
 
 # What a peer and its trainer lose by reading a model from its difference. See journal/difference-votes.md.
@@ -110,7 +110,7 @@ async def write_back_file(content: ChunkFile, runtime: Runtime, source: StoredMo
     At most two windows are queued at the disk. An fsync of the whole file would queue all of it ahead of the ledger's.
     """
     layout = content.layout
-    window_chunk_count = math.ceil(choose_writeback_bytes(layout) / layout.chunk_size)
+    window_chunk_count = math.ceil(WRITEBACK_WINDOW_BYTES / layout.chunk_size)
     window_bytes = window_chunk_count * layout.chunk_size
 
     def write_window(first_index: int) -> None:

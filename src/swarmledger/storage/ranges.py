@@ -6,7 +6,6 @@ import sys
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from swarmledger import tuning
 from swarmledger.merge import native
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks
@@ -82,12 +81,6 @@ def write_ranges(file: File, ranges: Sequence[tuple[int, Buffer]]) -> None:
     else:
         for offset, data in ranges:
             file.write(offset, data)
-
-
-def choose_writeback_bytes(layout: ModelLayout) -> int:
-    """Return the size of a window. Each one is a job, so a large model's are larger."""
-    min_bytes = tuning.WRITEBACK_WINDOW_BYTES
-    return min_bytes * min(max(1, layout.data_size // tuning.WRITEBACK_GROWTH_BYTES), tuning.MAX_WRITEBACK_FACTOR)
 
 
 def advance_writeback(file: File, offset: int, window_bytes: int) -> None:

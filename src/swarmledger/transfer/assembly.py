@@ -5,13 +5,14 @@ import functools
 import threading
 from collections.abc import Callable, Iterator
 
+from swarmledger import tuning
 from swarmledger.merge.schema import Buffer
 from swarmledger.merge.sha256 import Sha256
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.pipeline import OrderedConsumer
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
-from swarmledger.storage.ranges import advance_writeback, choose_batch_bytes, choose_writeback_bytes
+from swarmledger.storage.ranges import advance_writeback, choose_batch_bytes
 from swarmledger.transfer.decoding import DecodedChunks
 
 # The reading runs this far ahead of the SHA-256.
@@ -52,7 +53,6 @@ class ModelAssembly:
         self._is_closed = False
         self._progressed = Signal()
         self._batch_size = choose_batch_bytes(self._layout) // self._layout.chunk_size
-        self._window_bytes = choose_writeback_bytes(self._layout)
         self._written_count = 0
         """The end of the first chunks that are all written."""
         self._read_count = 0
@@ -124,14 +124,14 @@ class ModelAssembly:
         def count_new_bytes() -> int:
             return self._written_count * self._layout.chunk_size - offset
 
-        while await self._progressed.wait_until(lambda: count_new_bytes() >= self._window_bytes):
+        while await self._progressed.wait_until(lambda: count_new_bytes() >= tuning.WRITEBACK_WINDOW_BYTES):
             start_writeback = functools.partial(self._content.file.start_writeback, offset, count_new_bytes())
             offset += count_new_bytes()
             await self._context.runtime.run_blocking(start_writeback)
 
     async def _run_paced_writeback(self, is_disk_idle: Callable[[], bool]) -> None:
         """Queue two windows at a time, which leaves the disk to the writes that do not wait, until cancelled."""
-        window_bytes = self._window_bytes
+        window_bytes = tuning.WRITEBACK_WINDOW_BYTES
         offset = 0
 
         def is_window_due() -> bool:

@@ -15,6 +15,8 @@
 #endif
 
 enum { SUM_COUNT = 4, SUM_LANE_COUNT = 8 };
+/* Copying or hashing fewer bytes takes less time than passing the GIL. See journal/large-round-limits.md. */
+enum { MIN_RELEASED_BYTES = 640 * 1024 };
 
 typedef enum { NO_TRANSFER, READ, WRITE } Direction;
 
@@ -145,7 +147,9 @@ static PyObject *process_ranges(PyObject *tuple, Direction direction, int descri
         if (!(work_space = PyMem_Malloc(get_digest_work_size(max_size)))) PyErr_NoMemory();
     }
     if (work_space) {
-        Py_BEGIN_ALLOW_THREADS
+        Py_ssize_t total_size = 0;
+        for (Py_ssize_t i = 0; i < list.count; i++) total_size += list.ranges[i].buffer.len;
+        PyThreadState *state = direction == NO_TRANSFER && total_size < MIN_RELEASED_BYTES ? NULL : PyEval_SaveThread();
         for (Range *range = list.ranges; range < list.ranges + list.count && !error; range++) {
             if (direction == NO_TRANSFER) range->transferred_size = range->buffer.len;
             else error = transfer_range(descriptor, range, direction == WRITE);
@@ -158,7 +162,7 @@ static PyObject *process_ranges(PyObject *tuple, Direction direction, int descri
             if (is_hashed) compute_digest(range->digest, range->buffer.buf, range->transferred_size, work_space);
 #endif
         }
-        Py_END_ALLOW_THREADS
+        if (state) PyEval_RestoreThread(state);
         errno = error;
         result = error ? PyErr_SetFromErrno(PyExc_OSError)
                        : Py_BuildValue(
@@ -233,9 +237,8 @@ static PyObject *call_copy_and_sum(PyObject *module, PyObject *arguments) {
     return copy ? Py_BuildValue("Niy#", copy, parity, checksum, (Py_ssize_t)sizeof(checksum)) : NULL;
 }
 
-/* Takes a target, and a tuple of (buffer, offset in the target). A short copy takes less time than passing the GIL. */
+/* Takes a target, and a tuple of (buffer, offset in the target). */
 static PyObject *call_copy_ranges(PyObject *module, PyObject *arguments) {
-    enum { MIN_RELEASED_BYTES = 512 * 1024 };
     PyObject *tuple, *result = NULL;
     Py_buffer target;
     RangeList list = {0};
