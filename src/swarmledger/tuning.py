@@ -65,6 +65,10 @@ ENDED_UPLOAD_FRACTION = 0.05
 LAGGING_PERCENT = 50
 # Once the median owner has this percentage left to deliver, the rest of a slower one's chunks may move.
 NEARLY_GATHERED_PERCENT = 25
+# Each such move stalls the gather and lengthens the slowest uploads, so a round has one, of at most this many owners
+# that lag by this percentage of their chunks. See journal/where-the-time-goes.md.
+MAX_LATE_MOVE_COUNT = 2
+MIN_OWNER_LAG_PERCENT = 15
 # Beside two round trips, the time that new owners need to pull the moved chunks. A shorter predicted delay is accepted.
 MIN_MOVE_SECONDS = 0.2
 # The part of the other owners' time by which an owner may lag: their spread, and the age of the reports.

@@ -1,6 +1,7 @@
 """Which members delay a merge, judged from the members' progress reports. Members are indices here."""
 
 import collections
+import heapq
 import statistics
 from collections.abc import Collection, Iterable, Mapping
 
@@ -25,14 +26,16 @@ def predict_delays(sites: Mapping[int, Progress | None]) -> dict[int, float]:
 
 
 def project_owner_delays(missing_percents: Mapping[int, int], gather_seconds: float) -> dict[int, float]:
-    """Return how long after the median owner each one will have delivered its chunks, even at the median pace.
+    """Return how long after the median owner the slowest ones will have delivered, even at the median pace.
 
     The result is empty until the median owner has nearly finished, because a late move repeats the fewest uploads.
     """
     median_percent = statistics.median_low(missing_percents.values() or [100])
     if median_percent > tuning.NEARLY_GATHERED_PERCENT:
         return {}
-    return {index: gather_seconds * (percent - median_percent) / 100 for index, percent in missing_percents.items()}
+    slowest = heapq.nlargest(tuning.MAX_LATE_MOVE_COUNT, missing_percents, key=missing_percents.__getitem__)
+    lags = {index: missing_percents[index] - median_percent for index in slowest}
+    return {index: gather_seconds * lag / 100 for index, lag in lags.items() if lag >= tuning.MIN_OWNER_LAG_PERCENT}
 
 
 def find_awaited_sources(reports: Iterable[Mapping[int, int]], min_percent: int = 0) -> dict[int, bool]:

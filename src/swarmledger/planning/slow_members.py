@@ -69,6 +69,7 @@ class SlowMemberHandler:
         self._scattered_at = -math.inf
         """When most owners last lacked some input."""
         self._next_weights_at = -math.inf
+        self._has_moved_last_chunks = False
 
     @property
     def _queue_seconds(self) -> float:
@@ -183,8 +184,9 @@ class SlowMemberHandler:
             delays[index] = math.inf
         self._move_chunks(delays)
         # An owner that waits for a slow upload is not slow itself, and a move would lengthen that upload.
-        if draft.owners is owners and not uploaders:
+        if draft.owners is owners and not uploaders and not self._has_moved_last_chunks:
             self._move_last_chunks(reports)
+            self._has_moved_last_chunks = draft.owners is not owners
 
     def _move_last_chunks(self, reports: list[MergeProgress]) -> None:
         """Spread the rest of the slower owners' chunks, for which all members would wait. Heirs hold the others."""
