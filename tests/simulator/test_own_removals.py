@@ -8,7 +8,8 @@ import pytest
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import RemoveMember, SetSettings
 from swarmledger.peer import approvals
-from tests.simulator.scenarios import assert_scenario_passes
+from swarmledger.peer.view import get_peer_state
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_phase
 from tests.simulator.test_proposal_requests import list_states, open_round, propose_at_sites, send_request, set_rate
 
 
@@ -78,3 +79,22 @@ def test_approval_that_overlaps_the_removal_of_its_site_is_refused(is_by_id):
         assert response == {"state": "not_member"}
 
     assert_scenario_passes(run_scenario, 5)
+
+
+@pytest.mark.xfail(strict=True, reason="a site reports `removed` as soon as it has committed its removal")
+def test_site_reports_its_removal_only_after_a_majority_of_the_others_has_the_entry():
+    """Until then, a reboot or a lost disk at the others needs the removed site's peer."""
+
+    async def run_scenario(study):
+        await open_round(study)
+        leader = next(site for site in study.sites if site.peer.replica.election.led_ballot)
+        leaver, isolated = (site for site in study.sites if site is not leader)
+        await propose_at_sites(study, [leaver], RemoveMember(leaver.name, leaver.key))
+        await wait_for_phase(study, "committed")
+        study.fabric.block_paths(paths := [(site.host, isolated.host) for site in (leader, leaver)])
+        await asyncio.sleep(2)
+        assert leaver.peer.history.has_left(leaver.key) and not isolated.peer.history.has_left(leaver.key)
+        assert get_peer_state(leaver.peer) != "removed"
+        study.fabric.unblock_paths(paths)
+
+    assert_scenario_passes(run_scenario, 3, round_interval_seconds=20.0)
