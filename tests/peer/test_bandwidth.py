@@ -93,3 +93,13 @@ def test_download_lowers_the_link_rate_at_once_only_after_a_round_with_a_full_sh
         bandwidth.record_download(300_000_000, 10.0)
         bandwidth.open_round(had_full_share=had_full_share)
         assert bandwidth.link_rate == pytest.approx(expected_rate)
+
+
+def test_upload_does_not_count_the_moved_chunks_that_an_heir_skips():
+    upload = Upload(b"site", 10, BandwidthEstimator(10**9))
+    upload.set_owners({index: b"heir" if index % 2 else b"slow" for index in range(10)})
+    upload.set_owners(dict.fromkeys(range(10), b"heir"))
+    upload.record_sent_chunks([7], b"heir", 1, 0.0)
+    assert upload.remaining_fraction == 0.9
+    upload.record_sent_chunks([6], b"heir", 1, 0.0)
+    assert upload.remaining_fraction == 0.5

@@ -21,6 +21,9 @@ class Upload:
         self._bandwidth = bandwidth
         self._sent: set[tuple[int, Key]] = set()
         self._unsent: set[tuple[int, Key]] = set()
+        self._owners: Mapping[int, Key] = {}
+        self._moved_indices: dict[Key, set[int]] = {}
+        """What each heir has inherited, and may not need."""
         self._meter: RateMeter | None = None
         self._last_sent_at = 0.0
         self._count_other_bytes = count_other_bytes
@@ -49,12 +52,21 @@ class Upload:
 
     def set_owners(self, owners: Mapping[int, Key]) -> None:
         self._unsent = {item for item in owners.items() if item[1] != self._key} - self._sent
+        for index, owner in self._unsent:
+            if self._owners.get(index, owner) != owner:
+                self._moved_indices.setdefault(owner, set()).add(index)
+        self._owners = owners
         if self._meter is not None:
             # Restart the measurement, because it includes the wait for the replaced owner.
             self._meter = RateMeter()
 
     def record_sent_chunks(self, indices: list[int], recipient: Key, byte_count: int, now: float) -> None:
-        self._sent.update(items := [(index, recipient) for index in indices])
+        items = [(index, recipient) for index in indices]
+        if inherited := (moved := self._moved_indices.get(recipient, set())).intersection(indices):
+            # An heir asks in ascending order, and skips the chunks that it has already gathered.
+            items += [(index, recipient) for index in moved if index < min(inherited)]
+            moved.difference_update(index for index, _ in items)
+        self._sent.update(items)
         self._unsent.difference_update(items)
         self._last_sent_at, self._last_other_bytes = now, self._count_other_bytes()
         if self._meter is not None:
