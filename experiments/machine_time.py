@@ -2,8 +2,8 @@
 
 Usage: python -m experiments.machine_time CLOSE_ROUND_OPTIONS...
 
-For each phase, it prints when 50%, 90% and all of the peers had reached it, and how the cores spent the time between
-the medians of the previous phase and this one.
+For each phase, it prints when 50%, 90% and all of the peers had reached it, in seconds after the first submission, and
+how the cores spent the time between the medians of the previous phase and this one.
 """
 
 import json
@@ -41,7 +41,7 @@ def run_benchmark(arguments: list[str], log_directory: str) -> np.ndarray:
 
 
 def print_phases(phases: dict[str, list[float]], samples: np.ndarray) -> None:
-    start_time = previous_time = min(phases["submitted"])
+    start_time, previous_time = min(phases["submitted"]), min(phases["started"])
     print("phase: 50% 90% last;", *_STATES)
     for name, times in sorted(phases.items(), key=lambda item: np.median(item[1])):
         quantiles = np.quantile(times, [0.5, 0.9, 1])
