@@ -1,5 +1,6 @@
 """A secure round whose chunks are in files keeps few of them. The simulator compares every merge with the reference."""
 
+import asyncio
 import collections
 
 import pytest
@@ -37,6 +38,19 @@ def list_held_chunks(site):
     return [aggregation._round.inputs.get_chunks(object_id).chunk_count for object_id in listed_sites]
 
 
+def withhold_masked_sums(session):
+    """A member that has copied these sums would replace their owner without further masked chunks."""
+    serve_chunks = session.serve_chunks
+
+    async def serve_only_update(recipient, request, timeout_seconds):
+        reply = await serve_chunks(recipient, request, timeout_seconds)
+        if not session.own_update.has_object_id(request.object_id):
+            await asyncio.sleep(3600)
+        return reply
+
+    session.serve_chunks = serve_only_update
+
+
 def test_sent_chunks_and_the_inputs_of_a_decided_list_are_freed():
     async def run_scenario(study):
         await restart_as_large_study(study)
@@ -59,6 +73,8 @@ def test_sent_chunks_are_masked_again_for_the_successors_of_a_failed_owner(found
     async def run_scenario(study):
         await restart_as_large_study(study)
         counts, site, next_round = count_masked_chunks(), study.sites[1], study.checker.state.round + 1
+        await wait_until(study, lambda: site.peer.data.session.round_number == next_round, "the open round")
+        withhold_masked_sums(site.peer.data.session)
         await wait_until(study, lambda: site.peer.data.session.stored_plan_id, "the masked sums")
         assert study.checker.state.masked_list is None and study.checker.state.round < next_round
         site.stop_process(loses_power=True)

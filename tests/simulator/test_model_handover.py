@@ -362,10 +362,8 @@ def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accept
             study.start_site(holder)
         await wait_until(study, removal.done, "the removal")
         if is_destroyed:
-            # The count of the next members needs a heartbeat of the joiner.
-            if is_replaced:
-                await wait_until(study, lambda: "model_lost" in list_warning_codes(others[0]), "the warning")
-            assert "model_lost" in list_warning_codes(others[0])
+            # The count of the next members needs a heartbeat of each, and reaches the others with the leader's next.
+            await wait_until(study, lambda: "model_lost" in list_warning_codes(others[0]), "the warning", 3)
         else:
             await wait_until(study, lambda: get_peer_state(holder.peer) == "removed", "the handover")
             assert_models_are_on_a_majority(study)
