@@ -112,3 +112,5 @@ Real, three alternating runs before all changes and on f333c66e. Inclusion was 1
 The uploads of 16 sites end after 0.45 to 0.6 s, so the two slower kills probably lost the update and repeated the gather. At once, the slow uploads leave their sites after 4.4 to 4.6 s, and one owner's reduce ends 0.3 to 0.5 s after the median one. That tail is unexplained. One run with four groups and the old window took 4.64 and 4.69 s, so one group may cost 0.3 s there.
 
 **Still open: a fast site's upload ends late.** Owners ask the sites in turn, so in J it ends with the medium sites' uploads, and its input backups come last. On 72 machines, the owners had their regular inputs 2.3 to 3.4 s after the seal. An owner that was killed at 3 s lost its update, probably for its backups, and the round took 48 s instead of 10 to 20. Pulling backups first would not end that upload sooner. Giving the fast sites all of the window that the other links cannot use would, but needs the sources' rates in the scheduler, and was not built.
+
+[A later measurement](where-the-time-goes.md) found the cause in the owners' uplinks, and [patches](chunk-patches.md) made the repeated gather cheap instead.
