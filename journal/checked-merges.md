@@ -55,7 +55,7 @@ The two second runs alone take 13 to 27%, and they are the only checks that find
 
 Since a merge verifies its inputs once and its base by a [checksum](large-models.md#larger-batches-and-fewer-digests), the same command gave 28% with `lossless`, 18% with `int8` and 35% with `int2`, in one run each on eight loaded cores with AVX-512. The second runs took 18, 9 and 15 points of that, and the NumPy sample 3, 3 and 14. Skipping the second run's hash would save about 0.2 of a large model's 25 CPU seconds, and the merge needs its decoding to choose the flags. The profile of the `int2` sample is flat, with a fifth in the rotation.
 
-The limit for a commit that the link bounds is 5%. With the checks, 16 peers at 100 Mbit/s committed 20 MB in 2.19 to 2.32 s with `lossless`, 0.98 to 1.04 s with `int8`, and 2.03 to 2.08 s in secure rounds (medians of three runs). The baseline of that comparison committed no round: it had the checksum lane disabled, which the self-test's answers include.
+The limit for a commit that the link bounds is 5%. With the checks, 16 peers at 100 Mbit/s committed 20 MB in 2.19 to 2.32 s with `lossless`, 0.98 to 1.04 s with `int8`, and 2.03 to 2.08 s in secure rounds (medians of three runs). The baseline of that comparison committed no round: it had the checksum lane disabled, which the self-test's answers include. A [later comparison](large-round-limits.md#the-cost-of-the-checks) met that limit.
 
 ## Projections
 
