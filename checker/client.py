@@ -148,7 +148,7 @@ class SiteClient:
         """A joiner trains in its first round even if it was refused as a learner, since `min_updates` may need it."""
         trained_round = refused_round = 0
         while True:
-            is_outsider = self.site.status.get("state") in ("learner", "removed")
+            is_outsider = self.site.status.get("state") in ("learner", "leaving", "removed")
             base_round = self.machine.latest_round if is_outsider else self.site.reported_round
             if not self.site.status or base_round < (refused_round if is_outsider else trained_round):
                 await asyncio.sleep(self.poll_seconds / 4)

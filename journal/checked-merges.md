@@ -69,12 +69,13 @@ A pass in NumPy took 1.3 to 2.1 CPU seconds per GB on a loaded machine, and a pe
 
 ## Injected faults
 
-`python -m checker.campaign` ran twice on real peers, before and after the merge became one native call. Each run injected 1,000 faults into eight studies, and every model equaled the reference.
+`python -m checker.campaign` ran three times on real peers: before and after the merge became one native call, and on 84cd083c, with the kernels of 0.5.0. Each run injected 1,000 faults into eight studies, and every model equaled the reference.
 
 | Run | Rounds | Named in their round's entry | Flips in a decoding or a mask, which name nobody | Rounds without a merge |
 |---|---|---|---|---|
 | Seed 1 | 1,072 | 872 | 122 | 9 for a wrong mask, 1 for missed deadlines on the overloaded machine |
 | Seed 2 | 1,050 | 894 | 120 | 7 for a wrong mask |
+| Seed 3 | 1,079 | 917 | 126 | 1 for a wrong mask |
 
 A flip in a decoding can still be followed by an entry that names its member, for an earlier fault. The first run drew each fault at random, and two studies never got one kind, so the kinds now take turns.
 

@@ -7,7 +7,7 @@ A model that wrote none of the code ran these checks, on one machine that was of
 | Promise | Check | Result |
 |---|---|---|
 | The five promises, scores, retention | History checker: every encoding, secure rounds, two consortia, a lifecycle, and 135 peers with partitions | No violation in 1,020 rounds |
-| One faulty machine changes no bit | `checker.campaign`, all eight studies | 560 faults, every model right |
+| One faulty machine changes no bit | `checker.campaign`, all eight studies | 560 faults, and 1,000 more on 84cd083c; every model right |
 | Consensus, storage, upgrades | `make spec` on 74c08f4 | 152 of 152 cases |
 | A repeated merge gives the listed updates' model | The separate checker below | No wrong model |
 | Totals are exact; scores, published models and privacy spending survive wipes | The separate checker below | No violation |
@@ -25,10 +25,10 @@ The history checker's models are small, and it does not aim its faults at upload
 
 **The repeat of a removal's verification had no deadline (fixed).** Seed 561009 found that with a forced tick.
 
-**A site reports `removed` too early (open).** It does so once it has committed its own removal, and the operator may then shut it down. The other members may know only their votes, so for them it is still a member of the open round.
+**A site reports `removed` too early (fixed).** It did so once it had committed its own removal, and the operator could then shut it down. The other members may know only their votes, so for them it is still a member of the open round.
 
 - In seed 61049, all machines rebooted at that commit. `confirm-disk` at the two remaining members resumed the rounds with the same model.
 - In seed 562181, one of the two remaining members was cut off, and the other was rolled back. That needs an all-member ballot, and so the removed peer.
 - Neither seed lost the round. It would be lost if the isolated member had not voted, and the removed disk were erased.
 
-The existing `LeaverNotice.is_confirmed` is no fix: it shows that one member has a quorum, not that a majority has the entry, and removals-and-site-ids.md rejects a confirmation for every `removed`. The manual now delays the erasure until a majority of the others has the removal, and a test is expected to fail.
+The existing `LeaverNotice.is_confirmed` is no fix: it shows that one member has a quorum, not that a majority has the entry. The site now shows [`leaving`](removals-and-site-ids.md#the-confirmation-of-a-removal) until it knows that.

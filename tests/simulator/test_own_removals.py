@@ -81,7 +81,6 @@ def test_approval_that_overlaps_the_removal_of_its_site_is_refused(is_by_id):
     assert_scenario_passes(run_scenario, 5)
 
 
-@pytest.mark.xfail(strict=True, reason="a site reports `removed` as soon as it has committed its removal")
 def test_site_reports_its_removal_only_after_a_majority_of_the_others_has_the_entry():
     """Until then, a reboot or a lost disk at the others needs the removed site's peer."""
 

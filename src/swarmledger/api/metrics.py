@@ -22,6 +22,7 @@ _STATES = (
     "no_quorum",
     "learner",
     "paused",
+    "leaving",
     "removed",
     "finished",
     "forked",

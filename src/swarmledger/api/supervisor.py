@@ -85,7 +85,7 @@ class StudySupervisor:
 
     def is_removed_from(self, proposal: StudyProposal) -> bool:
         runners = filter(None, (self.runners.get(study.name) for study in proposal.studies))
-        return any(runner.get_summary().state == "removed" for runner in runners)
+        return any(runner.get_summary().state in ("leaving", "removed") for runner in runners)
 
     async def decide_extension(self, invitee: Invitee, *, is_approved: bool) -> dict[str, Any]:
         """The consortium's ledger does not know whom a study has removed, so such a site refrains by itself."""

@@ -176,11 +176,12 @@ def _describe_directory(path: Path) -> dict[str, Any]:
         return item | {"state": "proposed"}
     try:
         with SiteReader(Site(path)) as reader:
-            state = reader.history.state
-            has_left = reader.site.read_public_key() in reader.history.departures
+            state, key = reader.history.state, reader.site.read_public_key()
+            has_left = key in reader.history.departures
+            is_leaving = reader.history.find_pending_removal_round(key, reader.replicated_removal_round) is not None
     except SwarmLedgerError:
         return item | {"state": "failed"}
-    name = "removed" if has_left else "finished" if state.is_finished else "stopped"
+    name = "leaving" if is_leaving else "removed" if has_left else "finished" if state.is_finished else "stopped"
     name = "deleted" if (path / DELETED_NAME).exists() else name
     return item | {"study_id": state.study_id.hex(), "state": name, "committed_round": state.round}
 

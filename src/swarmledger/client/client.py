@@ -38,7 +38,7 @@ from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.preprocessing import check_preprocessing_fingerprint
 from swarmledger.text import format_evaluator_refusal
 
-TERMINAL_STATES = frozenset({"finished", "removed"})
+TERMINAL_STATES = frozenset({"finished", "leaving", "removed"})
 _LONG_POLL_SECONDS = 5.0
 # The peer ends a longer wait by itself.
 _MAX_POLL_SECONDS = 300.0

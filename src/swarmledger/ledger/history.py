@@ -43,6 +43,8 @@ RECENT_MERGE_COUNT = 6
 # These describe a round without a merge, and not the member.
 _ROUND_REASONS = ExclusionReason.NO_MERGE, ExclusionReason.PAUSED, ExclusionReason.SUM_UNRECOVERABLE
 
+_REMOVAL_CONFIRMATION_FORMAT_VERSION = 5
+
 
 class Absence(NamedTuple):
     first_round: int
@@ -229,6 +231,18 @@ class History:
     def has_left(self, key: Key) -> bool:
         """Return whether `key` is that of a former member or a former evaluator."""
         return key in self.departures or key in self.state.former_evaluators
+
+    def find_pending_removal_round(self, key: Key, replicated_round: int) -> int | None:
+        """Return the round that removed member `key`, unless it is `replicated_round` or needs no confirmation.
+
+        The members of a finished study may all be stopped. The release that removed a site from a study with an earlier
+        format stored no confirmation, and all members that the site knows may have left since.
+        """
+        state, departure = self.state, self.departures.get(key)
+        if departure is None or state.is_finished or state.format_version < _REMOVAL_CONFIRMATION_FORMAT_VERSION:
+            return None
+        is_pending = departure.round == state.round != replicated_round and not state.decisions
+        return departure.round if is_pending else None
 
     def get_removal_end(self, key: Key) -> Position:
         """Return the round that removed a former member or evaluator, and how many of its decisions it may read."""

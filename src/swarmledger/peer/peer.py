@@ -32,6 +32,7 @@ from swarmledger.peer.entry_backfill import EntryBackfill
 from swarmledger.peer.gateway import Gateway
 from swarmledger.peer.link_maintenance import LinkMaintenance
 from swarmledger.peer.record_import import RecordImport
+from swarmledger.peer.removal_record import RemovalRecord
 from swarmledger.peer.site_commands import SiteCommands
 from swarmledger.peer.stepper import Stepper, StepResult
 from swarmledger.peer.trainer import TrainerTracker
@@ -191,6 +192,7 @@ class Peer:
         self._disk_watchdog = DiskWatchdog(disk, detector, context)
         self.signer, self.consent = signer, UnmaskingConsent(history)
         self.trainer = TrainerTracker(signer.key, history, stored.database, context)
+        self.removal_record = RemovalRecord(replica, stored.database, context)
         self._maintained_round = history.state.round
         self._link_maintenance = LinkMaintenance(
             signer.key,
@@ -301,6 +303,7 @@ class Peer:
             self.model_replicas.update_count(replica.detector.report_version)
         self.data.masking_keys.advance_rotation(is_needed=self._needs_masking_key())
         self.removal_readiness.follow_approvals()
+        self.removal_record.start_job()
         self.maintenance.start_writeback(is_round_busy=self.data.is_busy)
         is_job_due = lag_seconds is not None and replica.idleness.take_job_turn(self.now)
         if is_job_due or self._maintained_round != self.history.state.round:

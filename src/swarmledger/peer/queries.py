@@ -117,7 +117,7 @@ async def are_decisions_stored(peer: Peer, copy_count: int) -> bool:
 
 def has_left_study(peer: Peer) -> bool:
     """Return whether this site is a former member that gets no further entries or records."""
-    return get_peer_state(peer) == "removed"
+    return get_peer_state(peer) in ("leaving", "removed")
 
 
 def refuse_evaluator(peer: Peer) -> None:

@@ -218,7 +218,7 @@ def get_peer_state(peer: Peer) -> str:
             return "finished" if state.is_finished and has_model else "learner"
         if is_removal_unconfirmed(peer):
             return "recovering" if _is_starting(peer) or quorum.is_behind else "no_quorum"
-        return "removed"
+        return "leaving" if peer.removal_record.is_pending else "removed"
     if state.is_finished:
         return "finished" if has_model else "catching_up"
     if not quorum.is_recovered:

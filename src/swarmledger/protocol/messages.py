@@ -126,6 +126,8 @@ class LeaverNotice(Record, frozen=True, tag=3):
     is_confirmed: bool
     """Whether the sender is a member that has caught up with a majority, and would know of a readmission."""
     decision_count: int = 0
+    is_prepared: bool = False
+    """Whether a phase 1 after `committed_round` has completed, so that a majority has committed that round."""
 
 
 class ForkNotice(Record, frozen=True, tag=5):

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from swarmledger import tuning
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import Heartbeat, LeaverNotice
+from swarmledger.protocol.messages import Directive, Heartbeat, LeaverNotice
 from swarmledger.protocol.reports import Progress, Status
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Action, Environment, Send
@@ -68,7 +68,12 @@ class Heartbeats:
         return bool(has_new_receiver) or now >= self.next_broadcast_at or status != self._status
 
     def send_heartbeat(
-        self, heartbeat: Heartbeat, status: Status, progress: Progress, expected_leader: Key, owner_weights: bytes
+        self,
+        heartbeat: Heartbeat,
+        status: Status,
+        progress: Progress,
+        expected_leader: Key,
+        directive: Directive | None,
     ) -> None:
         now = heartbeat.sent_at
         detector, members, linked_keys = (
@@ -88,6 +93,7 @@ class Heartbeats:
         elif status != previous:
             destinations += coordinators
             if _get_advertised_data(status) != _get_advertised_data(previous):
+                owner_weights = (directive or self._history.state).owner_weights
                 destinations += self._list_affected_members(status, previous, owner_weights)
                 destinations += [key for key in linked_keys if key not in members.indices]
         keys = dict.fromkeys(destinations)
@@ -103,8 +109,11 @@ class Heartbeats:
             self._send_report(others, heartbeat, report)
         if leavers := sorted(filter(self._history.has_left, unauthorized_keys)):
             is_current = self._history.state.is_finished or (status.is_recovered and status.has_quorum)
+            is_prepared = bool(
+                directive and directive.is_unconstrained and directive.prepare.position[0] > status.committed_round
+            )
             notice = LeaverNotice(
-                status.committed_round, is_current and detector.key in members, status.voter.position[1]
+                status.committed_round, is_current and detector.key in members, status.voter.position[1], is_prepared
             )
             self._actions.append(Send(leavers, notice))
 

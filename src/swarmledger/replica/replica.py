@@ -82,6 +82,7 @@ from swarmledger.replica.heartbeats import Heartbeats
 from swarmledger.replica.idleness import IdleMonitor
 from swarmledger.replica.latest_round import LatestRound
 from swarmledger.replica.leader import Leader
+from swarmledger.replica.own_removal import OwnRemoval
 from swarmledger.replica.quorum import Quorum
 from swarmledger.replica.replication import LedgerHead, Replication
 from swarmledger.replica.round_clock import RoundClock
@@ -124,6 +125,7 @@ class Replica:
         self.latest_round = LatestRound(self.detector, table, environment.has_route, self._actions)
         self.removal_confirmed_at: float | None = None
         """When a member with a quorum last confirmed that this site has left."""
+        self.own_removal = OwnRemoval(signer.key, history)
         self._heartbeats = Heartbeats(history, table, environment, self.is_participant, self._actions)
         self._heartbeat_count = 0
         self.idleness = IdleMonitor(history, self.detector)
@@ -166,7 +168,9 @@ class Replica:
                 return self.replication.record_source(source, head, now)
             case LeaverNotice(is_confirmed=True) if message.committed_round >= self.history.state.round:
                 is_first, self.removal_confirmed_at = self.removal_confirmed_at is None, now
-                return is_first
+                return self.own_removal.record_notice(source, message) or is_first
+            case LeaverNotice():
+                return self.own_removal.record_notice(source, message)
             case ForkNotice() if self.is_participant(source) or source in self.history.departures:
                 self.replication.record_fork(find_fork(self.history, message.evidence.list_records()))
                 return True
@@ -328,8 +332,7 @@ class Replica:
         )
         is_changed = self.detector.record_heartbeat(self.key, heartbeat, status, progress, now)
         self.table.record_changes()
-        owner_weights = (directive or state).owner_weights
-        self._heartbeats.send_heartbeat(heartbeat, status, progress, election.expected_leader, owner_weights)
+        self._heartbeats.send_heartbeat(heartbeat, status, progress, election.expected_leader, directive)
         return is_changed
 
     def take_actions(self) -> list[Action]:

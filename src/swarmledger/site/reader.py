@@ -37,6 +37,7 @@ from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import create_history, load_history, replay_entries
 from swarmledger.storage.last_vote import is_original_directory
 from swarmledger.storage.models import LOST_MODELS_NAME, ModelFiles, StoredModel, create_layout
+from swarmledger.storage.removal import read_replicated_removal_round
 from swarmledger.storage.shared_files import list_stored_hashes, read_stored_file
 from swarmledger.storage.votes import lacks_last_vote, read_voter
 
@@ -71,6 +72,7 @@ class SiteReader:
         """A consortium's proposals, with the decisions of the open round."""
         self.decisions: list[CommittedDecision] = []
         """Those of the open round."""
+        self.replicated_removal_round = 0
         self.database_error: str | None = None
         self._database: Database | None = None
         self._open_command_state = CommandState()
@@ -88,6 +90,7 @@ class SiteReader:
             self.history = load_history(self._database, self.genesis)
             self._read_pending_records(self._database, decisions)
             self.lost_hashes = self._database.read_value(LOST_MODELS_NAME, list[bytes]) or []
+            self.replicated_removal_round = read_replicated_removal_round(self._database)
             if is_thorough:
                 self._database.check_integrity()
             else:

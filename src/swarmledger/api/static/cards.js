@@ -8,6 +8,7 @@ const CARD_BY_STATE = {
   forked: ["Forked", "bad", "Two conflicting entries are certified. This peer neither votes nor serves models."],
   finished: ["Finished", "good", "The study has committed its last round."],
   learner: ["Joining", "active", "This site takes part once a majority has approved it and it has caught up."],
+  leaving: ["Leaving", "active", "Keep this peer running until a majority of the members has committed its removal."],
   removed: ["Removed", "neutral", "This site has left the study and no longer follows its rounds."],
   paused: ["Paused", "caution", "A majority can resume the study."],
   no_quorum: ["No leader", "bad", "This peer does not reach a majority."],
@@ -29,7 +30,7 @@ function createCard(title, figure, tone, fraction, ...note) {
 function createRoundTitle(data) {
   const { status: { state, committed_round: round, max_rounds: maxRounds }, open_round: openRound } = data;
   if (isHistoryUnknown(data)) return "No history received yet";
-  if (["learner", "catching_up", "removed"].includes(state)) return `This site at round ${round}`;
+  if (["learner", "catching_up", "leaving", "removed"].includes(state)) return `This site at round ${round}`;
   return openRound ? `Open round ${openRound.round}${maxRounds ? ` of ${maxRounds}` : ""}` : `Study at round ${round}`;
 }
 

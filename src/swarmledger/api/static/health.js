@@ -2,7 +2,7 @@
 
 import { formatCode } from "./elements.js";
 
-const TONE_BY_STATE = { ready: "good", finished: "good", learner: "active", removed: "neutral", no_quorum: "bad", forked: "bad" };
+const TONE_BY_STATE = { ready: "good", finished: "good", learner: "active", leaving: "active", removed: "neutral", no_quorum: "bad", forked: "bad" };
 const SEVERE_WARNING_CODES = ["forked", "model_lost", "no_quorum", "lost_majority", "min_updates", "no_merge", "disk_stalled", "disk_full", "incompatible"];
 // A healthy round passes its deadline by a moment, until the leader has closed it.
 const OVERDUE_SECONDS = 2, MIN_STALL_SECONDS = 5;

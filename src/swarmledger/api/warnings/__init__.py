@@ -25,7 +25,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
     """Return the current warnings, those that stall rounds first."""
     if view.state_name == "forked":
         return [*ledger.check_fork(view)]
-    if view.state_name == "removed":
+    if view.state_name in ("leaving", "removed"):
         return [*site.check_former_member(view)]
     if view.role == "evaluator":
         return [*site.check_evaluator(view), *site.check_disk(view)]

@@ -85,6 +85,12 @@ def _count_required_copies(view: PeerView) -> int:
 
 
 def _check_state(view: PeerView) -> Alert | None:
+    if view.state_name == "leaving":
+        return Alert(
+            "under_replicated",
+            f"no majority of the members has confirmed the removal of {view.name}; keep its peer running until its "
+            "state is `removed`",
+        )
     if view.state.is_finished:
         return None
     if not view.has_quorum or view.state_name == "recovering":

@@ -75,7 +75,16 @@ def check_evaluator(view: PeerView) -> Iterator[Alert]:
 def check_former_member(view: PeerView) -> Iterator[Alert]:
     confirmed_at = view.removal_confirmed_at
     is_confirmed = confirmed_at is not None and view.now - confirmed_at < tuning.STALL_TIMEOUTS * view.timeout_seconds
-    if not (is_confirmed or view.is_starting or view.get_online_members()):
+    if is_confirmed or view.is_starting or view.get_online_members():
+        return
+    if view.state_name == "leaving":
+        yield Alert(
+            "members_unknown",
+            f"{view.name} is leaving and reaches no member with a quorum, so its removal is unconfirmed; keep this "
+            "peer running unless the study has finished, and if the members have changed, add a current member's "
+            "address to `seeds` in peer.toml and restart the peer",
+        )
+    else:
         yield Alert(
             "members_unknown",
             f"{view.name} is removed and reaches no current member, so it cannot learn of a readmission; to rejoin, "
