@@ -73,7 +73,7 @@ A deferred sample weakens no guarantee. Other jobs already stored their chunks w
 | 4.4 GB of float32 with `int8` on six cores | 21.1, 20.9, 22.2 | 22.3, 24.7, 20.6 |
 | Its submission | 5.0, 4.8, 5.1 | 4.9, 4.8, 4.9 |
 
-At 800 MB the medians are 2 to 9% worse, and the submission ends about 1 s later. The probable cause is the deferred sample, with which the merge competes for the four cores earlier. That was not isolated. In the run of 4.4 GB, the gather ends 12 to 14 s after the merge in both versions, of which two SHA-256 passes explain about half. The rest was not examined.
+At 800 MB the medians are 2 to 9% worse, and the submission ends about 1 s later. The probable cause is the deferred sample, with which the merge competes for the four cores earlier. That was not isolated. Models of up to 1 GB therefore no longer defer it, which was not timed again. In the run of 4.4 GB, the gather ends 12 to 14 s after the merge in both versions, of which two SHA-256 passes explain about half. The rest was not examined.
 
 | One run of 67c0efa8 | Result | Target |
 |---|---|---|

@@ -71,7 +71,7 @@ Cells are the commit, and in parentheses the whole time. A fault came 28 s after
 |---|---|---|---|---|
 | 87475b42, before | 11.4 (44.6) | 14.7 (44.6) | 37.4 (67.4) | 43.6, in the first run of J |
 | ea609a43: patches, and changes 1 to 3 | 13.7 (47.5) | 12.1 (45.1), with change 4 | 18.6 (52.4) | 30.4 (63.3) |
-| 2b99343c: also change 5, unlimited | 10.4 (44.2) | 12.1 (45.2), 11.3 (45.0) | 21.8 (55.5) | 43.2, and 99.8% inclusion |
+| 2b99343c: also change 5, unlimited | 10.4 (44.2) | 12.1 (45.2), 11.3 (44.8) | 21.8 (55.0) | 43.2, and 99.8% inclusion |
 | fd8417b6: change 5 once per round | 19.5 (53.3) | 10.8 (43.8) | 11.9 (45.1), but the victim had no update | 24.3 (57.7) |
 
 **[Patches](chunk-patches.md) are the one clear gain:** a killed owner adds 7 to 10 s instead of 23. The other changes are within the spread of these single rounds, which the hosts' withheld CPU time dominates. In the first round of the last run, six owners lost 31 to 62% of theirs.
@@ -101,5 +101,5 @@ Here the links are idle, and the fast sites wait for 80% of the time. In the sec
 - **Without a fault, the owners' uplinks.** They carry 4 M each at 110 MB/s, which takes 41 of the 44 s. A deeper queue did not raise that rate, and the missing 12% are unexplained.
 - **Serving a majority first** would commit after about 37 s whole, but 24 medium sites would then finish at 52 to 58 s instead of 44. The mean adoption would not improve, so it was not built.
 - **Shares for the medium sites** would allow 37 s instead of 40 at these rates. They need weights of a 15th, where the ledger has quarters. Not built.
-- **A fault adds 7 to 13 s, where the target is 5.** A pause takes 3 s to detect. The heirs need the failed owner's share from the slow sites again, which takes 3.8 s, and the patched part is decoded and hashed again in up to 8 s; these two overlap. The remaining owners then carry a 23rd more.
+- **A kill adds 7 to 10 s and a pause 14, where the target is 5.** A pause takes 3 s to detect. The heirs need the failed owner's share from the slow sites again, which takes 3.8 s, and the patched part is decoded and hashed again in up to 8 s; these two overlap. The remaining owners then carry a 23rd more.
 - **Several slow machines at once.** Moving an owner's chunks costs the slowest link up to 3.8 s, so the chunks of more than two cannot move profitably.

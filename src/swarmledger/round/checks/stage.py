@@ -37,7 +37,7 @@ SAMPLE_INTERVAL = 256
 # They also hold the GIL, for 20 to 150 ms per chunk of a large model, whose sample therefore does not grow.
 _MAX_MODEL_SAMPLE_COUNT = 2
 # A shorter stage would mostly end before its deferred samples, and repeat them.
-_MIN_DEFERRING_CHUNK_COUNT = 1024
+_MIN_DEFERRING_CHUNK_COUNT = 2048
 
 
 class ComputedChunk(NamedTuple, Generic[DetailsT]):
