@@ -120,6 +120,23 @@ def test_killed_member_delays_a_round_by_less_than_half_a_second(role):
     assert_scenario_passes(run_scenario, 9, parameter_count=12_000)
 
 
+@pytest.mark.parametrize("key_rank", [1, 8], ids=["one_member_dials_at_once", "all_members_dial_at_once"])
+def test_member_that_refuses_connections_gets_no_time_to_reconnect(key_rank):
+    """Only the members with a lower key dial without a delay. The others follow their reports."""
+
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        await wait_for_phase(study, "sealed")
+        others = sorted(study.sites, key=lambda site: site.key)
+        victim = others.pop(key_rank)
+        withhold_merged_chunks(victim)
+        inject_fault(study, victim, "kill")
+        await asyncio.sleep(0.2)
+        assert not any(victim.key in site.peer.replica.detector.online for site in others)
+
+    assert_scenario_passes(run_scenario, 9, parameter_count=12_000)
+
+
 def test_member_whose_links_are_reset_keeps_its_update_and_its_chunks():
     async def run_scenario(study):
         for site in study.sites:

@@ -52,7 +52,7 @@ class Gateway:
         replica: Replica,
         context: TaskContext,
         serve_request: Callable[[Key, Request], Awaitable[object]],
-        request_tick: Callable[[], None],
+        request_tick: Callable[..., None],
     ) -> None:
         self._replica = replica
         self._history = replica.history
@@ -76,6 +76,11 @@ class Gateway:
 
     def handle_link_closed(self, key: Key) -> None:
         self._replica.detector.record_closed_link(key, self._get_time())
+        self._request_tick(is_urgent=True)
+
+    def handle_connection_refused(self, key: Key) -> None:
+        if self._replica.detector.record_refused_connection(key, self._get_time()):
+            self._request_tick(is_urgent=True)
 
     def handle_message(self, source: Key, body: msgspec.Raw) -> None:
         try:

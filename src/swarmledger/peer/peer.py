@@ -113,6 +113,7 @@ class Peer:
         # A route around a failed relay takes one tick to dial, and another to repeat the calls.
         self.links.on_change = lambda: self.stepper.request_tick(is_urgent=bool(detector.reported_keys))
         self.dialer: Dialer = Dialer(network, self.links, self.pending.get_address, runtime.random)
+        self.dialer.on_connection_refused = gateway.handle_connection_refused
         self.router: Router = Router(self.links, self.dialer.request_link)
         self.rpc = rpc = Rpc(self.router, gateway, tasks.start_task, first_call_id=runtime.random.getrandbits(48))
         self.commands = CommandSubmitter(signer, replica, rpc, self.stepper)

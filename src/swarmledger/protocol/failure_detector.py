@@ -6,7 +6,7 @@ A peer is offline while one of these holds:
 |---|---|---|
 | Expired | No heartbeat and no route, or a closed link that stays closed | The failure timeout, or a third of it |
 | Silent | No byte arrives from it at most of its group | Two heartbeats, or 2 s while a round closes (`pings.py`) |
-| Disconnected | Most of its group reports a closed link to it | About one tick |
+| Disconnected | Most of its group reports a closed link to it | Up to one tick |
 | Late | Its heartbeats arrive, but queue up on a link that cannot carry them | Three failure timeouts |
 | Stalled | Its disk completes no write (`peer/disk_watchdog.py`), and most disks are far faster | The failure timeout |
 
@@ -36,7 +36,7 @@ from swarmledger import tuning
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.protocol.failure_reports import FailureReports
+from swarmledger.protocol.failure_reports import FailureReports, is_disconnection_reported
 from swarmledger.protocol.messages import Heartbeat
 from swarmledger.protocol.pings import LinkActivity, PingMonitor
 from swarmledger.protocol.reports import LeaderFailure, Progress, Status
@@ -172,9 +172,7 @@ class FailureDetector:
             if heartbeat.counter < previous.heartbeat.counter:
                 return False
             sender.record_gap(status.committed_round - previous.status.committed_round, previous.received_at, now)
-        sender.heard_at, sender.link_closed_at = now, math.inf
-        sender.idle_at = now if heartbeat.is_idle else None
-        sender.clock_offset_seconds = min(sender.clock_offset_seconds, now - heartbeat.sent_at)
+        sender.record_arrival(heartbeat.sent_at, now, is_idle=heartbeat.is_idle)
         self.observations[key] = observation = Observation(heartbeat, status, progress, now)
         if key in self.suspected_keys:
             return False
@@ -202,6 +200,12 @@ class FailureDetector:
             sender.link_closed_at = min(sender.link_closed_at, now)
             self._schedule_silence_review(now)
             self.next_review_at = -math.inf
+
+    def record_refused_connection(self, key: Key, now: float) -> bool:
+        """Return whether a review is due."""
+        if is_first := key in self._senders and self._senders[key].record_refused_connection():
+            self.record_closed_link(key, now)
+        return is_first
 
     def excuse_idle_peers(self, now: float) -> None:
         """Treat each idle peer's heartbeat as repeated, up to the time at which a sleeping peer sends its next one."""
@@ -314,7 +318,7 @@ class FailureDetector:
         if len(members) > tuning.MAX_PENDING_CONNECTIONS:
             # A delayed peer is dialed directly, and a handshake with every member would overload the leader further.
             self.delayed_keys -= leader_keys - links.keys()
-        self._update_disconnected_members(members, links, now)
+        self._update_disconnected_members(state, links, now)
         confirmed_keys = self._evaluate_reports(state, silent_keys, overdue_keys, links)
         self.reported_keys |= neighbor_keys
         # A column may have too few live members to confirm a silence, so the silence alone stops the relaying.
@@ -372,13 +376,17 @@ class FailureDetector:
         self.is_failure_unconfirmed = not (reports.find_reported_keys(2) - keys).isdisjoint(self.online)
         return keys & others.keys()
 
-    def _update_disconnected_members(self, members: MemberSet, links: Collection[Key], now: float) -> None:
-        """A member first gets the time to reconnect. Its next heartbeat, over any route, ends the report."""
+    def _update_disconnected_members(self, state: StudyState, links: Collection[Key], now: float) -> None:
+        """A refused connection or another report ends the time to reconnect. The next heartbeat ends the report."""
         reconnect_seconds = _MIN_REVIEW_GAP_TICKS * self.tick_seconds + tuning.MIN_REDIAL_SECONDS + self._slack_seconds
-        indices = []
+        members, indices = state.members, []
         for key in members.get_group(members.get_group_index(self.key)):
             if key not in links and (sender := self._senders.get(key)) and sender.link_closed_at < math.inf:
-                if now < (report_at := sender.link_closed_at + reconnect_seconds):
+                report_at = sender.link_closed_at + reconnect_seconds
+                statuses = (seen.status for seen in self.online.values())
+                if now < report_at and not (
+                    sender.is_connection_refused or is_disconnection_reported(state, statuses, key)
+                ):
                     self._schedule_silence_review(report_at)
                 elif now < (ends_at := report_at + _DISCONNECTION_REPORT_TIMEOUTS * self.timeout_seconds):
                     self._schedule_silence_review(ends_at)

@@ -9,6 +9,11 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.reports import LeaderFailure, Status
 
 
+def is_disconnection_reported(state: StudyState, statuses: Iterable[Status], key: Key) -> bool:
+    index = state.members.indices[key]
+    return any(index in status.disconnected_members and status.committed_round == state.round for status in statuses)
+
+
 class FailureReports:
     """The reports in the other peers' `statuses`, and this peer's own `disconnected_members`."""
 

@@ -38,6 +38,8 @@ class Dialer:
         """The attempts for each address that is being dialed."""
         self.next_dial_at = -math.inf
         """Until then `maintain_links` starts no dial, unless `Links.on_change` is called."""
+        self.on_connection_refused: Callable[[Key], None] = lambda key: None
+        """Called when no process listens at the address of a key."""
         self._network = network
         self._links = links
         self._get_address = get_address
@@ -163,6 +165,8 @@ class Dialer:
             started_at, delay_seconds, state.is_refused = self._loop.time(), max_retry_seconds, False
         except OSError as error:
             state.error, state.is_refused = describe_error(error), isinstance(error, RefusalError)
+            if expected_key is not None and isinstance(error, ConnectionRefusedError):
+                self.on_connection_refused(expected_key)
             delay_seconds = min(tuning.MIN_REDIAL_SECONDS * 2 ** min(state.attempt_count, 10), max_retry_seconds)
         finally:
             state.task = None
