@@ -48,7 +48,7 @@ C at once and D alternated three times with `--rounds 3`. A pair is the median a
 
 #### G and idle peers
 
-G ran once per encoding, `lossless` first, and [docs/performance.md](../docs/performance.md#g-on-one-machine) has the figures. c56d586 was not run beside it. It took 42 to 55 s earlier, so **the 34 and 48 s of `lossless` are no clear gain**, although a peer's CPU time fell from 1.1 to 0.8 s. The first `int2` round took 19 s here, and [38 s](crowded-machine.md#runs) on a fresh machine. The `lossless` run had just used this machine's memory, which fits that entry's guess about the first use of pages.
+G ran once per encoding, `lossless` first, and [measurements-of-cc88097.md](measurements-of-cc88097.md#g-on-one-machine) has the figures. c56d586 was not run beside it. It took 42 to 55 s earlier, so **the 34 and 48 s of `lossless` are no clear gain**, although a peer's CPU time fell from 1.1 to 0.8 s. The first `int2` round took 19 s here, and [38 s](crowded-machine.md#runs) on a fresh machine. The `lossless` run had just used this machine's memory, which fits that entry's guess about the first use of pages.
 
 `benchmarks.idle_peers` gave a mean of 4.4 ms per second with `--peers 60`, and 2.8 with `--peers 1000 --parameters 100000`. The busiest peers used 8.7 and 19.
 
@@ -197,7 +197,7 @@ With `lossless` and the paused owner, the leader sealed the new list about 2.3 s
 
 #### 1,000 peers with churn
 
-One run on 20 machines with 8 cores; [docs/performance.md](../docs/performance.md#on-20-machines) has its rounds. **The median commit of 8.3 s is worse than c56d586's 7.2,** which was measured on other machines with another fault schedule. The worst round is 14.1 s against 20.4, and the busiest peer sent 7.7 M against 13. Without churn, 32b10f5 took 2.7 s for a quiet round, 6.1 for the first, 5.1 for ten kills, 9.8 for the leader's machine and 14.5 for the pause. One run cannot separate the churn, the machines, the debug logs and the code.
+One run on 20 machines with 8 cores; [measurements-of-cc88097.md](measurements-of-cc88097.md#on-20-machines) has its rounds. **The median commit of 8.3 s is worse than c56d586's 7.2,** which was measured on other machines with another fault schedule. The worst round is 14.1 s against 20.4, and the busiest peer sent 7.7 M against 13. Without churn, 32b10f5 took 2.7 s for a quiet round, 6.1 for the first, 5.1 for ten kills, 9.8 for the leader's machine and 14.5 for the pause. One run cannot separate the churn, the machines, the debug logs and the code.
 
 - The hypervisor withheld 37% of the demanded CPU time from two machines, and 2 to 11% from the others. Peers of those two were often among the last to gather.
 - The five rounds that took over 8 s each had 70,000 to 130,000 requests refused with "the model of the merge is not held", and retried. The other two had few. The cost of these requests was not measured.

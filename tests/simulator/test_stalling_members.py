@@ -6,6 +6,7 @@ import math
 import pytest
 
 from simulator.stalling_faults import inject_stalling_fault
+from simulator.trainer import Trainer
 from swarmledger import tuning
 from swarmledger.api.warnings import find_warnings
 from swarmledger.archive.catch_up import CatchUp
@@ -271,6 +272,27 @@ def test_round_that_needs_a_formerly_withholding_member_awaits_it_again():
         assert site.key in {update.signer for update in get_latest_entry(study).updates}
 
     assert_scenario_passes(run_scenario, 5, parameter_count=12_000, min_updates=3, max_group_size=3)
+
+
+@pytest.mark.parametrize(
+    "has_outlier",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the round waits for the withheld update"))],
+)
+def test_withholding_member_holds_no_round_that_lacks_another_update(monkeypatch, has_outlier):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        last_round, train_update = study.checker.state.round, Trainer._train_update
+
+        def diverge_once(trainer, base_round, *arguments):
+            tensors, sample_count = train_update(trainer, base_round, *arguments)
+            is_outlier = has_outlier and base_round == last_round and study.get_current_site() is study.sites[2]
+            return tensors | {"weights": tensors["weights"] + 1e6 * is_outlier}, sample_count
+
+        monkeypatch.setattr(Trainer, "_train_update", diverge_once)
+        with inject_stalling_fault("withholding", study.sites[1]):
+            await wait_for_more_rounds(study, 2, 200)
+
+    assert_scenario_passes(run_scenario, 5, parameter_count=12_000, min_updates=4)
 
 
 def test_withholding_member_without_a_trainer_delays_rounds_at_doubling_distances():
