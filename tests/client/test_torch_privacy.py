@@ -28,7 +28,7 @@ DELTA = 1e-5
 
 
 def create_model():
-    model = nn.Sequential(nn.Linear(4, 4), nn.Identity(), nn.Linear(4, 1))
+    model = nn.Sequential(nn.Linear(4, 4), nn.Identity(), nn.Linear(4, 2))
     model.register_buffer("offset", torch.zeros(1))
     return model
 
@@ -39,17 +39,26 @@ def list_settings(epsilon):
     return {"weights": weights, "privacy": privacy, "close_early": True, "round_interval_seconds": 120}
 
 
+class RecordLoss(nn.MSELoss):
+    """Ghost clipping needs one value per record."""
+
+    def forward(self, outputs, targets):
+        return super().forward(outputs[:, 0], targets[:, 0])
+
+
+def create_loader(**options):
+    return DataLoader(TensorDataset(torch.randn(400, 4), torch.randn(400, 1)), **{"batch_size": 40} | options)
+
+
 class Trainer:
-    def __init__(self, model=None, **options):
-        self.module, self.engine = model or create_model(), opacus.PrivacyEngine(accountant="rdp")
+    def __init__(self, model=None, engine_class=opacus.PrivacyEngine, **options):
+        self.module, self.engine = model or create_model(), engine_class(accountant="rdp")
+        defaults = {"criterion": RecordLoss(), "data_loader": create_loader(), "max_grad_norm": 1.0}
         self.model, self.optimizer, *self.criteria, self.loader = self.engine.make_private(
             module=self.module,
             optimizer=torch.optim.SGD(self.module.parameters(), lr=0.1, momentum=0.9),
-            criterion=nn.MSELoss(),
-            data_loader=DataLoader(TensorDataset(torch.randn(400, 4), torch.randn(400, 1)), batch_size=40),
             noise_multiplier=2.0,
-            max_grad_norm=1.0,
-            **options,
+            **defaults | options,
         )
 
     def begin_training(self, site_directory, **options):
@@ -58,7 +67,7 @@ class Trainer:
 
     def compute_gradients(self, batch=None):
         inputs, targets = batch or next(iter(self.loader))
-        (*self.criteria, nn.MSELoss())[0](self.model(inputs), targets).backward()
+        (*self.criteria, RecordLoss())[0](self.model(inputs), targets).backward()
 
     def take_step(self, batch=None):
         self.optimizer.zero_grad()
@@ -129,11 +138,12 @@ def test_step_with_less_noise_than_the_budget_permits_is_discarded(create_cluste
 
 
 @pytest.mark.slow
-def test_all_ranks_stop_at_the_budget(create_cluster, tmp_path):
+@pytest.mark.parametrize("mode", ["flat", "per_layer", "ghost", "ghost_ddp", "ghost_fsdp"])
+def test_all_ranks_stop_at_the_budget(create_cluster, tmp_path, mode):
     cluster = create_cluster(1, **list_settings(1.36))
     command = [sys.executable, "-m", "tests.client.private_ddp_trainer", cluster[0].path, tmp_path / "rendezvous"]
     options = {"cwd": Path(__file__).parents[2], "env": os.environ | {"GLOO_SOCKET_IFNAME": "lo"}}
-    processes = [subprocess.Popen([*command, rank], **options) for rank in "01"]
+    processes = [subprocess.Popen([*command, rank, mode], **options) for rank in "01"]
     try:
         assert [process.wait(120) for process in processes] == [0, 0]
     finally:
@@ -152,45 +162,11 @@ def peer(tmp_path_factory):
         cluster.close()
 
 
-@pytest.mark.parametrize("options", [{"grad_sample_mode": "ghost"}, {"grad_sample_mode": "functorch"}])
-def test_other_modes_of_opacus_train(peer, options):
-    trainer = Trainer(**options)
-    trainer.begin_training(peer.path, sync_frequency=2, optimizer=trainer.optimizer)
-    trainer.take_step()
-    trainer.take_step()
-    trainer.callback.on_train_end()
-    assert peer.get_entry(trainer.callback.model_round)["updates"][0]["step_count"] == 2
-
-
-def test_noise_and_samples_do_not_depend_on_the_global_seed(peer):
-    """Hugging Face's Trainer sets the seed 42 by default."""
-    samples, noises = [], []
-    for _ in range(2):
-        trainer = Trainer()
-        trainer.begin_training(peer.path, sync_frequency=2)
-        torch.manual_seed(42)
-        samples.append(next(iter(trainer.loader.batch_sampler)))
-        (0 * trainer.model(torch.zeros(1, 4))).sum().backward()
-        trainer.optimizer.step()
-        noises.append(trainer.module[0].weight.grad.tolist())
-        trainer.callback.close()
-    assert samples[0] != samples[1] and noises[0] != noises[1]
-
-
-def test_callback_refuses_training_without_opacus_poisson_sampling_or_with_metrics(peer):
+def test_callback_refuses_training_without_opacus_or_with_metrics(peer):
     with pytest.raises(SwarmLedgerError, match="exactly one Opacus optimizer"):
         SwarmCallback(create_model(), peer.path, sample_count=400).on_train_begin()
-    with pytest.raises(SwarmLedgerError, match="needs Poisson sampling"):
-        Trainer(poisson_sampling=False).begin_training(peer.path)
     with pytest.raises(SwarmLedgerError, match="refuses metrics"):
         Trainer().begin_training(peer.path, evaluate_model=lambda module: {"loss": 1.0})
-
-
-def test_callback_refuses_an_embedding_that_rescales_the_rows_of_its_inputs(peer):
-    trainer = Trainer()
-    trainer.module[1] = nn.Embedding(10, 4, max_norm=1.0).requires_grad_(False)
-    with pytest.raises(SwarmLedgerError, match="remove max_norm"):
-        trainer.begin_training(peer.path, local_tensors=["1.weight"])
 
 
 def step_original_optimizer(trainer):

@@ -240,7 +240,10 @@ class SwarmCallback:
 
         The block always gets the training's weights, also inside a validation or `use_committed_model`.
         """
-        with nullcontext() if self.model_hash is None or self._is_closed else self._hooks.modify_model():
+        with (
+            nullcontext() if self.model_hash is None or self._is_closed else self._hooks.modify_model(),
+            nullcontext() if self.model_hash is None or self._privacy is None else self._privacy.allow_changes(),
+        ):
             yield
 
     @contextmanager
@@ -394,7 +397,7 @@ class SwarmCallback:
             self._optimizers.set_proximal_anchors(dict)
             self._replica.load_committed_model(restored_names)
             if privacy is not None:
-                privacy.record_constants()
+                privacy.record_tensors()
             self._hooks.is_modified = False
             self._local_sync.watch_untrained_layers()
         if plan.model_round == loaded_round:
@@ -436,7 +439,8 @@ class SwarmCallback:
                 "a study with [privacy] refuses metrics, which have no noise; remove evaluate_model and "
                 "evaluation_sample_count, and score the model for this site alone in on_merged_model"
             )
-        self._privacy = self._privacy or PrivacyMonitor(self._model, self._optimizers.optimizers, self._session)
+        if self._privacy is None:
+            self._privacy = PrivacyMonitor(self._model, self._optimizers.optimizers, self._session, self._ranks)
         self._privacy.start_round(min(filter(None, (plan.max_steps, self._pacer.sync_frequency)), default=None))
         return self._privacy
 
@@ -487,6 +491,8 @@ class SwarmCallback:
     def _discard_training(self) -> None:
         self._replica.restore_committed_state()
         self.guard.record_committed_model()
+        if self._privacy is not None:
+            self._privacy.record_tensors()
         self._start_training()
         self._optimizers.reset_state()
 

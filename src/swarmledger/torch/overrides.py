@@ -48,6 +48,18 @@ def override_members(target: object, **members: object) -> Iterator[None]:
         target.__class__ = base_class
 
 
+@contextmanager
+def override_attribute(target: object, name: str, value: object) -> Iterator[None]:
+    """Set an instance attribute for a `with` block, for an object whose `state_dict` and pickles omit it."""
+    own_values = {name: vars(target)[name]} if name in vars(target) else {}
+    vars(target)[name] = value
+    try:
+        yield
+    finally:
+        del vars(target)[name]
+        vars(target).update(own_values)
+
+
 def wrap_method(
     target: object, name: str, create_scope: Callable[[], AbstractContextManager[object]]
 ) -> AbstractContextManager[None]:
