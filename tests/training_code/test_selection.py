@@ -11,8 +11,8 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from harness.processes import run_command
-from swarmledger.code.ignore_rules import parse_rules
-from swarmledger.code.selection import select_files
+from swarmledger.cli.code import pack_directory
+from swarmledger.code.selection import read_installed_files, select_files
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.site.directory import Site
@@ -26,10 +26,37 @@ def write_tree(directory, texts):
         (directory / path).write_text(text)
 
 
+def run_git(directory, *arguments):
+    options = "-c", "user.name=test", "-c", "user.email=test@example.org", "-c", "protocol.file.allow=always"
+    return subprocess.run(
+        ["git", *options, *arguments], cwd=directory, check=True, capture_output=True, text=True
+    ).stdout
+
+
+def list_git_files(directory):
+    return set(run_git(directory, "ls-files", "-z", "--cached", "--others", "--exclude-standard").split("\0")[:-1])
+
+
+def create_repository(directory, texts):
+    write_tree(directory, texts)
+    run_git(directory, "init")
+    run_git(directory, "add", "--force", ".")
+    run_git(directory, "commit", "-m", "Add the files")
+    return directory
+
+
+@pytest.fixture(autouse=True)
+def isolate_git_configuration(tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path_factory.mktemp("home")))
+    monkeypatch.setenv("GIT_CONFIG_NOSYSTEM", "1")
+    for name in ("XDG_CONFIG_HOME", "GIT_CONFIG_GLOBAL"):
+        monkeypatch.delenv(name, raising=False)
+
+
 def test_generated_files_and_the_secrets_of_the_site_are_left_out(tmp_path):
     run_command("init", tmp_path / "site", "--name", "a", "--outbound-only")
     site = Site(tmp_path / "site")
-    generated = [".git/HEAD", "pkg/.git", "pkg/__pycache__/a.pyc", "env/pyvenv.cfg", "env/lib/module.py"]
+    generated = [".hg/store", "pkg/__pycache__/a.pyc", "env/pyvenv.cfg", "env/lib/module.py"]
     secrets = {
         ".env": "PASSWORD=1",
         "copy.txt": site.read_api_token(),
@@ -38,12 +65,17 @@ def test_generated_files_and_the_secrets_of_the_site_are_left_out(tmp_path):
         "pkg/gpu.txt": f"trainer-{'0' * 64}\n",
     }
     write_tree(tmp_path, {"train.py": "", "pkg/tokens.py": "", **dict.fromkeys(generated, ""), **secrets})
+    for path in (tmp_path, tmp_path / "pkg"):
+        run_git(path, "init")
     selection = select_files(tmp_path, site)
     assert list(selection.files) == ["pkg/tokens.py", "train.py"]
     assert selection.secret_paths == [*secrets, "site"]
 
     (tmp_path / "train.py").write_text(f"TOKEN = {site.read_read_token()!r}")
     with pytest.raises(SwarmLedgerError, match=r"train\.py contains the secret in .*read\.token"):
+        select_files(tmp_path, site)
+    (tmp_path / "train.py").write_text(f"HEADER = 'Bearer trainer-{'0' * 64}'")
+    with pytest.raises(SwarmLedgerError, match=r"train\.py contains a trainer's token"):
         select_files(tmp_path, site)
     with pytest.raises(SwarmLedgerError, match="is a site directory"):
         select_files(site.path, site)
@@ -79,23 +111,21 @@ def test_pattern_that_cannot_be_evaluated_is_an_error(tmp_path, pattern):
         select_files(tmp_path, None)
 
 
-@pytest.mark.skipif(not shutil.which("git"), reason="needs git")
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 15])
 def test_random_pattern_matches_as_in_git(tmp_path, seed):
     generator, names = random.Random(seed), ["a", "7", "B", "-", "]", "[", "é", " ", "!", "a7", "7/b", "a/7/B"]
     tokens = [*"a7B-]/*?![^ \\é", "**", "[[:digit:]]", "[![:lower:]]", "[:upper:]", "[]a]", "[a-]", "[7-B]", "[a-7]"]
-    environment = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "GIT_CONFIG_NOSYSTEM": "1"}
-    subprocess.run(["git", "init", "-q", tmp_path], env=environment, check=True)
     for index in range(100):
         text = "".join(generator.choices(tokens, k=generator.randint(1, 4))) + generator.choice(["\n", "\r\n", ""])
-        try:
-            parse_rules(text.encode())
-        except ValueError:
-            continue
         write_tree(tmp_path / str(index), {".gitignore": text} | {f"{name}/{name}": "" for name in names})
-    arguments = ["git", "ls-files", "-z", "--others", "--exclude-standard"]
-    listing = subprocess.check_output(arguments, cwd=tmp_path, env=environment, text=True)
-    assert set(select_files(tmp_path, None).files) == set(listing.split("\0")[:-1])
+        try:
+            select_files(tmp_path / str(index), None)
+        except SwarmLedgerError as error:
+            assert "is malformed" in str(error)
+            shutil.rmtree(tmp_path / str(index))
+    paths_without_repository = set(select_files(tmp_path, None).files)
+    run_git(tmp_path, "init")
+    assert paths_without_repository == set(select_files(tmp_path, None).files) == list_git_files(tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -109,34 +139,99 @@ def test_special_file_is_refused_unless_it_is_ignored(tmp_path, create_path, mes
     assert list(select_files(tmp_path, None).files) == [".gitignore"]
 
 
-@pytest.mark.skipif(not shutil.which("git"), reason="needs git")
+@pytest.mark.parametrize("is_repository", [False, True])
 @pytest.mark.parametrize("excludes_name", [".config/git/ignore", "excludes"])
-def test_global_excludes_file_has_the_lowest_precedence(tmp_path, monkeypatch, excludes_name):
+def test_global_excludes_file_has_the_lowest_precedence(tmp_path, monkeypatch, excludes_name, is_repository):
     monkeypatch.setenv("HOME", str(tmp_path))
-    for name in ("XDG_CONFIG_HOME", "GIT_CONFIG_GLOBAL"):
-        monkeypatch.delenv(name, raising=False)
     config = "[core]\nexcludesFile = ~/excludes\n" if excludes_name == "excludes" else ""
-    write_tree(tmp_path, {".gitconfig": config, excludes_name: "*.csv\n/src/notes\n"})
-    write_tree(tmp_path / "repository", {".git/HEAD": "", ".gitignore": "!labels.csv\n"})
-    write_tree(
-        root := tmp_path / "repository/src", dict.fromkeys(["train.py", "patients.csv", "labels.csv", "notes"], "")
-    )
-    assert list(select_files(root, None).files) == ["labels.csv", "train.py"]
+    write_tree(tmp_path, {".gitconfig": "[include]\npath = included\n", "included": config})
+    write_tree(tmp_path, {excludes_name: "*.csv\n/src/notes\n"})
+    write_tree(root := tmp_path / "code", {".gitignore": "\ufeff!labels.csv\n"})
+    write_tree(root / "src", dict.fromkeys(["train.py", "patients.csv", "labels.csv", "notes"], ""))
+    if is_repository:
+        run_git(root, "init")
+        assert list(select_files(root / "src", None).files) == ["labels.csv", "train.py"]
+    assert list(select_files(root, None).files) == [".gitignore", "src/labels.csv", "src/train.py"]
 
 
-def test_directory_that_its_repository_ignores_has_only_its_own_rules(tmp_path):
-    write_tree(tmp_path, {".git/HEAD": "", ".gitignore": "review/\n*.json\n", "review/config.json": ""})
-    assert list(select_files(tmp_path / "review", None).files) == ["config.json"]
+def test_directory_that_its_repository_ignores_is_refused(tmp_path):
+    create_repository(tmp_path, {".gitignore": "experiments/\n*.csv\n"})
+    write_tree(root := tmp_path / "experiments/tumor", {"train.py": "", "patients.csv": ""})
+    with pytest.raises(SwarmLedgerError, match="ignores all of"):
+        select_files(root, None)
 
 
-@pytest.mark.skipif(not shutil.which("git"), reason="needs git")
+@pytest.mark.parametrize("pattern", ["review/", "*.json"])
+def test_installed_files_do_not_depend_on_the_patterns_of_the_receiver(tmp_path, pattern):
+    run_command("init", tmp_path / "site", "--name", "a", "--outbound-only")
+    repository = create_repository(tmp_path / "repository", {".gitignore": pattern})
+    write_tree(repository / "review", {"config.json": "", "extra.py": ""})
+    files = read_installed_files(repository / "review", Site(tmp_path / "site"), ["config.json", "missing.py"])
+    assert files.keys() == {"config.json", "extra.py"}
+
+
+@pytest.mark.parametrize("layout", ["worktree", "submodule", "parent_of_submodule", "ignorecase"])
+def test_exclude_file_applies_in_every_layout(tmp_path, monkeypatch, layout):
+    root = checkout = create_repository(tmp_path / "repository", {"train.py": ""})
+    if layout == "worktree":
+        run_git(checkout, "worktree", "add", root := tmp_path / "worktree")
+    elif layout == "ignorecase":
+        run_git(checkout, "config", "core.ignorecase", "true")
+    else:
+        project = create_repository(tmp_path / "project", {"README": ""})
+        run_git(project, "submodule", "add", checkout, "trainer")
+        root = project / "trainer"
+    exclude_path = root / run_git(root, "rev-parse", "--git-path", "info/exclude").strip()
+    write_tree(root, {exclude_path: "*.CSV" if layout == "ignorecase" else "*.csv", ":(top)patients.csv": ""})
+    monkeypatch.setenv("GIT_DIR", str(tmp_path / "other"))
+    selection = select_files(root.parent if layout == "parent_of_submodule" else root, None)
+    assert [path.removeprefix("trainer/") for path in selection.files if path[0].islower()] == ["train.py"]
+    assert not any(path.endswith(".csv") for path in selection.files) and not selection.omitted_paths
+
+
+def test_nested_repository_is_subject_to_the_enclosing_patterns(tmp_path):
+    create_repository(tmp_path, {".gitignore": "*.csv"})
+    write_tree(create_repository(tmp_path / "library", {"model.py": ""}), {"patients.csv": ""})
+    assert list(select_files(tmp_path, None).files) == [".gitignore", "library/model.py"]
+
+
+@pytest.mark.parametrize("pattern", ["*.json", "config/"])
+def test_tracked_file_that_a_pattern_matches_is_refused(tmp_path, pattern):
+    create_repository(tmp_path, {".gitignore": pattern, "config/settings.json": ""})
+    with pytest.raises(SwarmLedgerError, match=r"Git tracks .* config/settings\.json"):
+        select_files(tmp_path, None)
+    run_git(tmp_path, "rm", "--cached", "config/settings.json")
+    assert list(select_files(tmp_path, None).files) == [".gitignore"]
+
+
+def test_shipped_files_and_omitted_tracked_files_are_listed(tmp_path, capsys):
+    create_repository(tmp_path, {".gitignore": "data/", "data/.gitkeep": "", "deleted.py": "", "model.pyc": ""})
+    (tmp_path / "deleted.py").unlink()
+    pack_directory(tmp_path, None)
+    assert capsys.readouterr().err.splitlines() == [
+        *(
+            f"{tmp_path / name} is tracked by Git, but is left out"
+            for name in ("data/.gitkeep", "deleted.py", "model.pyc")
+        ),
+        "The study's sites receive these files:",
+        "  .gitignore (5 bytes)",
+    ]
+
+
+def test_repository_that_git_cannot_read_is_refused(tmp_path, monkeypatch):
+    write_tree(tmp_path, {".git": "gitdir: missing", "patients.csv": ""})
+    with pytest.raises(SwarmLedgerError, match="cannot determine which files Git ignores"):
+        select_files(tmp_path, None)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(SwarmLedgerError, match="install Git"):
+        select_files(tmp_path, None)
+
+
 @pytest.mark.parametrize("seed", range(60))
 def test_ignored_files_are_those_of_git(tmp_path, seed):
     generator, names = random.Random(seed), ["a", "data", "b.py"]
     patterns = [*names, "*.py", "*.npy", "data/", "/data", "a/*", "a/**", "**/a/c.npy", "*/", "*", "?.py", "/a/data/"]
     patterns += ["**", "a/**/", "a/**/e", "e  ", "e\\ ", "#e", "[cd].*", "*/a"]
-    environment = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "GIT_CONFIG_NOSYSTEM": "1"}
-    subprocess.run(["git", "init", "-q", tmp_path], env=environment, check=True)
 
     def create_rules():
         return "".join(f"{generator.choice(['', '!'])}{pattern}\n" for pattern in generator.sample(patterns, 3))
@@ -144,10 +239,22 @@ def test_ignored_files_are_those_of_git(tmp_path, seed):
     directories = ["/".join(["src", *generator.choices(names, k=generator.randrange(4))]) for _ in range(12)]
     write_tree(tmp_path, {f"{path}/{generator.choice(['c.npy', 'd.py', 'e'])}": "" for path in directories})
     write_tree(tmp_path, {f"{path}/.gitignore": create_rules() for path in directories[:3]})
+    paths_without_repository = set(select_files(root := tmp_path / "src", None).files)
+    run_git(tmp_path, "init")
+    assert paths_without_repository == list_git_files(root)
+
     write_tree(tmp_path, {".git/info/exclude": create_rules(), ".gitignore": f"{create_rules()}!/src\n"})
-    arguments = ["git", "ls-files", "--others", "--exclude-standard"]
-    listing = subprocess.run(arguments, cwd=tmp_path / "src", env=environment, capture_output=True, text=True)
-    assert set(select_files(tmp_path / "src", None).files) == set(listing.stdout.splitlines())
+    run_git(tmp_path, "config", "core.ignorecase", generator.choice(["true", "false"]))
+    write_tree(root, {"C.NPY": ""})
+    assert set(select_files(root, None).files) == list_git_files(root)
+
+    run_git(root, "add", "--force", generator.choice(sorted(root.rglob("[cde]*"), key=str)))
+    if run_git(root, "ls-files", "--cached", "--ignored", "--exclude-standard", ":!*.gitignore"):
+        with pytest.raises(SwarmLedgerError, match="Git tracks"):
+            select_files(root, None)
+    else:
+        selection = select_files(root, None)
+        assert {*selection.files, *selection.omitted_paths} == list_git_files(root)
 
 
 @pytest.mark.parametrize(

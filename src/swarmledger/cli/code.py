@@ -19,7 +19,7 @@ from swarmledger.code.approvals import ApprovalStore, CodeDecision
 from swarmledger.code.archive import CodeFiles, create_archive, hash_archive, parse_archive, write_files
 from swarmledger.code.difference import list_changes
 from swarmledger.code.download import download_archive, parse_description
-from swarmledger.code.selection import select_files
+from swarmledger.code.selection import read_installed_files, select_files
 from swarmledger.code_hash import CODE_HASH_VARIABLE
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.code import compute_code_hash, get_signature_scope, sign_code
@@ -191,9 +191,8 @@ def hash_code(study_directory: Path, code_directory: Path, as_json: bool) -> Non
     """Print SWARMLEDGER_CODE_HASH for a trainer that you start by hand in DIR. It fails if DIR has other code."""
     study = _open_study(study_directory)
     version = study.fetch_version(None)
-    files = select_files(code_directory, study.site).files
-    if hash_archive(create_archive(files)) != version["archive_hash"]:
-        study_files = parse_archive(download_archive(study.connection, parse_description(version)))
+    study_files = parse_archive(download_archive(study.connection, parse_description(version)))
+    if (files := read_installed_files(code_directory, study.site, study_files)) != study_files:
         changes = format_list([f"{change.path} ({change.kind})" for change in list_changes(study_files, files)])
         raise SwarmLedgerError(f"{code_directory} differs from the code of {study.name!r}: {changes}")
     print_result({"hash": version["hash"], "variable": CODE_HASH_VARIABLE}, as_json, version["hash"])
@@ -203,7 +202,13 @@ def pack_directory(code_directory: Path, site: Site) -> bytes:
     selection = select_files(code_directory, site)
     for path in selection.secret_paths:
         click.echo(escape_text(f"{code_directory / path} may have secrets of this site, and is left out"), err=True)
-    return create_archive(selection.files)
+    for path in selection.omitted_paths:
+        click.echo(escape_text(f"{code_directory / path} is tracked by Git, but is left out"), err=True)
+    archive = create_archive(selection.files)
+    click.echo("The study's sites receive these files:", err=True)
+    for path, file in sorted(selection.files.items()):
+        click.echo(f"  {path} ({format_bytes(len(file.content))})", err=True)
+    return archive
 
 
 def _open_study(study_directory: Path) -> _Study:

@@ -1,86 +1,118 @@
-"""The patterns of a .gitignore file. Each one matches the same paths as in Git, or is an error.
-
-Like Git, this compares bytes, and applies a pattern to one path and not to the paths below it.
-"""
+"""Which paths Git ignores. Git itself decides in a repository, and Dulwich's patterns decide outside one."""
 
 import codecs
+import io
+import os
 import re
-import string
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
 from typing import NamedTuple
 
-_CHARACTER_CLASSES = {
-    "alnum": string.ascii_letters + string.digits,
-    "alpha": string.ascii_letters,
-    "blank": " \t",
-    "cntrl": "".join(map(chr, [*range(32), 127])),
-    "digit": string.digits,
-    "graph": "".join(map(chr, range(33, 127))),
-    "lower": string.ascii_lowercase,
-    "print": "".join(map(chr, range(32, 127))),
-    "punct": string.punctuation,
-    "space": " \t\n\r",
-    "upper": string.ascii_uppercase,
-    "xdigit": string.hexdigits,
-}
-_LINE_PATTERN = re.compile(r"(!?)((?:\\.|[^\\]|\\\Z)*?) *")
-_BRACKET_ITEM = r"\[:([^]]*):\]|(\\.|[^\\])(?:-(\\.|[^]\\]))?"
-_TOKEN_PATTERN = re.compile(
-    r"(?P<directories>(?<![^/])\*{2,}(?:/|\Z))|(?P<star>\*(?!\*+/)\**)|(?P<any>\?)|(?P<literal>\\.|[^*[\\])"
-    rf"|\[(?P<negation>[!^]?+)(?P<items>(?>{_BRACKET_ITEM})(?:(?!\])(?:{_BRACKET_ITEM}))*+)\]"
+from dulwich.config import StackedConfig
+from dulwich.ignore import Pattern, default_user_ignore_filter_path, read_ignore_patterns
+from dulwich.wildmatch import MalformedPattern
+
+from swarmledger.errors import SwarmLedgerError
+
+# Git sets the first four for a hook, in which they select the hook's repository. The others change Git's output.
+_OMITTED_VARIABLE_PREFIXES = (
+    *("GIT_DIR", "GIT_WORK_TREE", "GIT_INDEX_FILE", "GIT_COMMON_DIR"),
+    *("GIT_TRACE", "GIT_LITERAL_PATHSPECS", "GIT_GLOB_PATHSPECS", "GIT_NOGLOB_PATHSPECS", "GIT_ICASE_PATHSPECS"),
 )
+# A final unpaired backslash and `//` match nothing in Git, and `a**/b` does not match what Git's manual says.
+_AMBIGUOUS_LINE_PATTERN = re.compile(rb"(?<!\\)(\\\\)*\\/?\r?$|[^/*!]\*{2,}/|//")
 
 
-class IgnoreRule(NamedTuple):
-    path_pattern: re.Pattern[str]
-    is_negated: bool
-    is_directory_only: bool
-
-    def match_path(self, relative_path: bytes, is_directory: bool) -> bool:
-        is_applicable = is_directory or not self.is_directory_only
-        return is_applicable and self.path_pattern.fullmatch(relative_path.decode("latin-1")) is not None
+class _IgnoreFile(NamedTuple):
+    base_directory: Path
+    patterns: list[Pattern]
 
 
-def parse_rules(content: bytes) -> list[IgnoreRule]:
-    """Raises ValueError for a pattern that is malformed or ambiguous."""
-    rules = []
-    for line_number, line in enumerate(content.removeprefix(codecs.BOM_UTF8).decode("latin-1").split("\n"), 1):
-        match = _LINE_PATTERN.fullmatch(line.removesuffix("\r"))
-        if match is None or "\0" in line:
-            raise ValueError(f"line {line_number} is no text; save the file as UTF-8")
-        if line.startswith("#") or not (glob := match[2].removesuffix("/")):
-            continue
+class IgnoreRules(NamedTuple):
+    """The rules for the entries of one directory. A nested repository is subject to the enclosing rules too."""
+
+    ignore_files: tuple[_IgnoreFile, ...] = ()
+    """Those outside any repository, by increasing precedence."""
+    repository_paths: tuple[Path, ...] = ()
+
+    def enter_directory(self, path: Path) -> "IgnoreRules":
+        """Return the rules for the entries of `path`. This also refuses a malformed pattern, which Git skips."""
+        ignore_file = _IgnoreFile(path, _read_patterns(path / ".gitignore"))
+        if is_repository(path):
+            return self._replace(repository_paths=(*self.repository_paths, path))
+        return self if self.repository_paths else self._replace(ignore_files=(*self.ignore_files, ignore_file))
+
+    def find_ignored_paths(self, paths: Sequence[Path]) -> set[Path]:
+        """Return those of `paths` that a pattern excludes, whether or not Git tracks them."""
+        ignored_paths = set(filter(self._match_ignore_files, paths))
+        for repository_path in self.repository_paths:
+            # The prefix keeps Git from parsing a leading colon as pathspec magic.
+            names = b"".join(b"./" + os.fsencode(path.relative_to(repository_path)) + b"\0" for path in paths)
+            ignored_paths.update(_run_git(repository_path, ["check-ignore", "--no-index", "--stdin"], names))
+        return ignored_paths
+
+    def _match_ignore_files(self, path: Path) -> bool:
+        """As in Git, the last matching pattern of the innermost file decides."""
+        is_directory = path.is_dir() and not path.is_symlink()
+        for base_directory, patterns in reversed(self.ignore_files):
+            relative_path = os.fsencode(path.relative_to(base_directory))
+            for pattern in reversed(patterns):
+                if pattern.matches(relative_path, is_directory):
+                    return pattern.is_exclude
+        return False
+
+
+def is_repository(path: Path) -> bool:
+    return os.path.lexists(path / ".git")
+
+
+def find_repository(path: Path) -> Path | None:
+    """Return the root of the innermost working tree that contains `path`."""
+    return next(filter(is_repository, [path, *path.parents]), None)
+
+
+def read_global_rules(base_directory: Path) -> IgnoreRules:
+    """Return the user's `core.excludesFile`, for a `base_directory` that is in no repository."""
+    try:
+        path = Path(os.path.expanduser(default_user_ignore_filter_path(StackedConfig.default())))
+    except ValueError as error:
+        raise SwarmLedgerError(f"cannot read core.excludesFile from Git's configuration: {error}") from error
+    return IgnoreRules((_IgnoreFile(base_directory, _read_patterns(base_directory / path)),))
+
+
+def list_tracked_paths(repository_path: Path) -> list[Path]:
+    return _run_git(repository_path, ["ls-files", "--cached"])
+
+
+def _read_patterns(path: Path) -> list[Pattern]:
+    content = path.read_bytes().removeprefix(codecs.BOM_UTF8) if os.path.isfile(path) else b""
+    patterns = list[Pattern]()
+    for line_number, line in enumerate(io.BytesIO(content), 1):
+        if b"\0" in line:
+            raise SwarmLedgerError(f"{path}: line {line_number} is no text; save the file as UTF-8")
         try:
-            expression = _translate_glob(glob.removeprefix("/") if "/" in glob else f"**/{glob}")
-        except ValueError as error:
-            raise ValueError(f"line {line_number}: {error}; correct or remove the pattern {line!r}") from None
-        rules.append(IgnoreRule(re.compile(expression, re.DOTALL), bool(match[1]), match[2].endswith("/")))
-    return rules
+            if not line.startswith(b"#") and (match := _AMBIGUOUS_LINE_PATTERN.search(line)):
+                raise MalformedPattern(f"{os.fsdecode(match[0])!r} is ambiguous")
+            patterns += map(Pattern, read_ignore_patterns(io.BytesIO(line)))
+        except MalformedPattern as error:
+            raise SwarmLedgerError(f"{path}: line {line_number} is malformed ({error}); correct or remove it") from None
+    return patterns
 
 
-def _translate_glob(glob: str) -> str:
-    parts, index = [], 0
-    while index < len(glob):
-        if (token := _TOKEN_PATTERN.match(glob, index)) is None:
-            raise ValueError(f"cannot evaluate {glob[index:]!r}")
-        if token["directories"]:
-            parts.append("(?:.*/)?" if token[0].endswith("/") else ".*")
-        elif token["literal"]:
-            parts.append(re.escape(token[0][-1]))
-        elif token["items"]:
-            parts.append(f"(?!/)[{'^' if token['negation'] else ''}{_translate_bracket_items(token['items'])}]")
-        else:
-            parts.append("[^/]*" if token["star"] else "[^/]")
-        index = token.end()
-    return "".join(parts)
-
-
-def _translate_bracket_items(items: str) -> str:
-    characters = ""
-    for class_name, first, last in re.findall(_BRACKET_ITEM, items):
-        if first:
-            characters += first[-1] + "".join(map(chr, range(ord(first[-1]), ord((last or first)[-1]) + 1)))
-        elif class_name in _CHARACTER_CLASSES:
-            characters += _CHARACTER_CLASSES[class_name]
-        else:
-            raise ValueError(f"[:{class_name}:] is no character class")
-    return "".join(f"\\x{ord(character):02x}" for character in characters)
+def _run_git(repository_path: Path, arguments: list[str], input_bytes: bytes = b"") -> list[Path]:
+    """Return the paths that Git lists. A warning is an error, because Git only warns of an unreadable ignore file."""
+    environment = {name: text for name, text in os.environ.items() if not name.startswith(_OMITTED_VARIABLE_PREFIXES)}
+    command = ["git", "-c", "core.fsmonitor=", *arguments, "-z"]
+    try:
+        result = subprocess.run(command, cwd=repository_path, env=environment, input=input_bytes, capture_output=True)
+    except OSError as error:
+        raise SwarmLedgerError(
+            f"{repository_path} is a Git repository, and `git` cannot be executed ({error.strerror}); install Git, or "
+            "copy the code out of the repository"
+        ) from error
+    # `check-ignore` exits with code 1 if no path is ignored.
+    if result.stderr or result.returncode not in (0, 1):
+        cause = " ".join(os.fsdecode(result.stderr).split()) or f"exit code {result.returncode}"
+        raise SwarmLedgerError(f"cannot determine which files Git ignores in {repository_path}: {cause}")
+    return [repository_path / os.fsdecode(name) for name in result.stdout.split(b"\0")[:-1]]

@@ -5,8 +5,7 @@ import fnmatch
 import os
 import re
 import stat
-import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,12 +13,22 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.serialization import load_der_private_key
 
 from swarmledger.code.archive import MAX_FILE_COUNT, RESERVED_NAMES, CodeFile, check_sizes
-from swarmledger.code.ignore_rules import IgnoreRule, parse_rules
+from swarmledger.code.ignore_rules import (
+    IgnoreRules,
+    find_repository,
+    is_repository,
+    list_tracked_paths,
+    read_global_rules,
+)
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.site import directory
 from swarmledger.site.directory import Site
+from swarmledger.site.tokens import TOKEN_PATTERN
+from swarmledger.text import format_list
 
 _GENERATED_NAMES = *RESERVED_NAMES, "*.pyc", ".DS_Store"
+# Git tracks these only to create an otherwise ignored directory.
+_PLACEHOLDER_NAMES = ".gitkeep", ".keep", ".gitignore"
 _SECRET_NAMES = (
     *(directory.IDENTITY_KEY_NAME, directory.CONFIG_NAME, directory.AGENT_CONFIG_NAME),
     *("*.token", "local-tensors-*", "local-tensor-history"),
@@ -28,7 +37,6 @@ _SECRET_NAMES = (
 # Wherever it is in a file, also in a string literal or in JSON. The label without a Base64 body is no key.
 _PEM_KEY_PATTERN = re.compile(rb"-----BEGIN [A-Z0-9 ]*PRIVATE KEY[A-Z ]*-----((?:(?!-----).){,65536})", re.DOTALL)
 _BASE64_LINE_PATTERN = re.compile(rb"[A-Za-z0-9+/]{40,}")
-_TRAINER_TOKEN_PATTERN = re.compile(rb"trainer-[0-9a-f]{64}")
 # A shorter token, which an operator may have chosen, could occur in any file.
 _MIN_SECRET_BYTES = 16
 
@@ -37,59 +45,123 @@ class Selection(NamedTuple):
     files: dict[str, CodeFile]
     secret_paths: list[str]
     """What was left out because it has secrets of the site."""
+    omitted_paths: list[str]
+    """The other files that Git tracks, and that `files` lacks."""
 
 
-class _IgnoreFile(NamedTuple):
-    base_directory: Path
-    rules: list[IgnoreRule]
+class _DirectoryScan:
+    """The paths below `root`, which is a resolved path."""
+
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.statuses: dict[Path, os.stat_result] = {}
+        """Those of the files that no rule excludes. The scan ends once they exceed MAX_FILE_COUNT."""
+        self.secret_paths: set[Path] = set()
+        self.ignored_paths: set[Path] = set()
+        self.tracked_paths: set[Path] = set()
+        repository_path = find_repository(root)
+        rules = IgnoreRules(repository_paths=(repository_path,) if repository_path and repository_path != root else ())
+        self.is_root_ignored = bool(rules.find_ignored_paths([root]))
+        """If so, the scan treats `root` as a directory outside the repository."""
+        if repository_path is None or self.is_root_ignored:
+            rules = read_global_rules(root)
+        elif repository_path != root:
+            self._add_tracked_paths(repository_path)
+        self._scan_directory(root, rules)
+
+    def format_paths(self, paths: Iterable[Path]) -> list[str]:
+        return sorted(path.relative_to(self.root).as_posix() for path in paths)
+
+    def list_ambiguous_paths(self) -> list[Path]:
+        """Return the tracked files that an ignore pattern matches. Each may be code, or data that was once added."""
+        return [
+            path
+            for path in self.tracked_paths
+            if not self.ignored_paths.isdisjoint([path, *path.parents])
+            and os.path.lexists(path)
+            and not _match_name(path, (*_GENERATED_NAMES, *_SECRET_NAMES, *_PLACEHOLDER_NAMES))
+        ]
+
+    def _add_tracked_paths(self, repository_path: Path) -> None:
+        self.tracked_paths.update(path for path in list_tracked_paths(repository_path) if self.root in path.parents)
+
+    def _scan_directory(self, parent: Path, rules: IgnoreRules) -> None:
+        rules = rules.enter_directory(parent)
+        if is_repository(parent):
+            self.tracked_paths.discard(parent)
+            self._add_tracked_paths(parent)
+        paths = [path for path in sorted(parent.iterdir()) if not _match_name(path, _GENERATED_NAMES)]
+        self.ignored_paths |= rules.find_ignored_paths(paths)
+        for path in paths:
+            if path in self.ignored_paths or len(self.statuses) > MAX_FILE_COUNT:
+                continue
+            is_directory = stat.S_ISDIR((status := path.lstat()).st_mode)
+            if is_directory and (path / "pyvenv.cfg").exists():
+                continue
+            if _match_name(path, _SECRET_NAMES) or (is_directory and _is_site_directory(path)):
+                self.secret_paths.add(path)
+            elif is_directory:
+                self._scan_directory(path, rules)
+            elif stat.S_ISREG(status.st_mode):
+                self.statuses[path] = status
+            else:
+                kind = "a symbolic link" if stat.S_ISLNK(status.st_mode) else "no regular file"
+                raise SwarmLedgerError(f"{path} is {kind}; replace it with a file, or list it in a .gitignore file")
 
 
 def select_files(code_directory: Path, site: Site | None) -> Selection:
-    """Read the files that Git would not ignore. `site` is the one whose tokens and key the content must not have."""
+    """Read the files that Git does not ignore. `site` is the one whose tokens and key the content must not have."""
+    scan = _scan_code_directory(code_directory)
+    if scan.is_root_ignored:
+        raise SwarmLedgerError(
+            f"the repository {find_repository(scan.root)} ignores all of {code_directory}, so its patterns do not "
+            "separate code from data there; remove the pattern that `git check-ignore -v` shows, or move the code"
+        )
+    if paths := scan.format_paths(scan.list_ambiguous_paths()):
+        raise SwarmLedgerError(
+            f"Git tracks files in {code_directory} that an ignore pattern matches: {format_list(paths)}; to ship one, "
+            "negate the pattern with '!' in .gitignore, and to keep it at this site, run `git rm --cached` on it"
+        )
+    return _read_selection(scan, site)
+
+
+def read_installed_files(code_directory: Path, site: Site, expected_paths: Iterable[str]) -> dict[str, CodeFile]:
+    """Read a copy of shipped code. This site's ignore rules exclude none of the archive's `expected_paths`."""
+    scan = _scan_code_directory(code_directory)
+    paths = {path: scan.root / path for path in expected_paths}
+    files = {name: _read_file(path, path.stat()) for name, path in paths.items() if path.is_file()}
+    return _read_selection(scan, site).files | files
+
+
+def _scan_code_directory(code_directory: Path) -> _DirectoryScan:
     root = Path(os.path.realpath(code_directory))
     if not root.is_dir():
         raise SwarmLedgerError(f"the code's directory {code_directory} does not exist")
     if _is_site_directory(root):
         raise SwarmLedgerError(f"{code_directory} is a site directory; keep the code in a directory of its own")
-    secret_paths, statuses = list[str](), dict[str, os.stat_result]()
-    for path, status in _iterate_files(root, root, _read_outer_ignore_files(root), secret_paths):
-        statuses[path] = status
-        if len(statuses) > MAX_FILE_COUNT:
-            break
-    check_sizes({path: status.st_size for path, status in statuses.items()})
-    secrets, files = _read_secrets(site) if site else {}, dict[str, CodeFile]()
-    for path, status in statuses.items():
-        content = (root / path).read_bytes()
-        if _has_private_key(content) or content.strip() in secrets or _TRAINER_TOKEN_PATTERN.fullmatch(content.strip()):
-            secret_paths.append(path)
+    return _DirectoryScan(root)
+
+
+def _read_selection(scan: _DirectoryScan, site: Site | None) -> Selection:
+    names = {path: path.relative_to(scan.root).as_posix() for path in scan.statuses}
+    check_sizes({names[path]: status.st_size for path, status in scan.statuses.items()})
+    secrets, files, secret_paths = _read_secrets(site) if site else {}, dict[str, CodeFile](), set(scan.secret_paths)
+    for path, status in scan.statuses.items():
+        content = (file := _read_file(path, status)).content
+        if _has_private_key(content) or content.strip() in secrets or TOKEN_PATTERN.fullmatch(content.strip()):
+            secret_paths.add(path)
         elif source := next((source for secret, source in secrets.items() if secret in content), None):
-            raise SwarmLedgerError(f"{code_directory / path} contains the secret in {source}; remove it from the code")
+            raise SwarmLedgerError(f"{path} contains the secret in {source}; remove it from the code")
+        elif TOKEN_PATTERN.search(content):
+            raise SwarmLedgerError(f"{path} contains a trainer's token; remove it from the code")
         else:
-            files[path] = CodeFile(content, bool(status.st_mode & stat.S_IXUSR))
-    return Selection(files, sorted(secret_paths))
+            files[names[path]] = file
+    omitted_paths = scan.tracked_paths - scan.statuses.keys() - secret_paths
+    return Selection(files, scan.format_paths(secret_paths), scan.format_paths(omitted_paths))
 
 
-def _iterate_files(
-    root: Path, parent: Path, ignore_files: Sequence[_IgnoreFile], secret_paths: list[str]
-) -> Iterator[tuple[str, os.stat_result]]:
-    """Yield the relative path and the status of each file below `parent`, and add to `secret_paths`."""
-    ignore_files = [*ignore_files, *_read_ignore_files(parent)]
-    for path in sorted(parent.iterdir()):
-        status, relative_path = path.lstat(), path.relative_to(root).as_posix()
-        is_directory = stat.S_ISDIR(status.st_mode)
-        if _match_name(path, _GENERATED_NAMES) or _is_ignored(path, is_directory, ignore_files):
-            continue
-        if is_directory and (path / "pyvenv.cfg").exists():
-            continue
-        if _match_name(path, _SECRET_NAMES) or (is_directory and _is_site_directory(path)):
-            secret_paths.append(relative_path)
-        elif is_directory:
-            yield from _iterate_files(root, path, ignore_files, secret_paths)
-        elif stat.S_ISREG(status.st_mode):
-            yield relative_path, status
-        else:
-            kind = "a symbolic link" if stat.S_ISLNK(status.st_mode) else "no regular file"
-            raise SwarmLedgerError(f"{path} is {kind}; replace it with a file, or list it in a .gitignore file")
+def _read_file(path: Path, status: os.stat_result) -> CodeFile:
+    return CodeFile(path.read_bytes(), bool(status.st_mode & stat.S_IXUSR))
 
 
 def _is_site_directory(path: Path) -> bool:
@@ -99,58 +171,6 @@ def _is_site_directory(path: Path) -> bool:
 
 def _match_name(path: Path, patterns: Sequence[str]) -> bool:
     return any(fnmatch.fnmatchcase(path.name, pattern) for pattern in patterns)
-
-
-def _is_ignored(path: Path, is_directory: bool, ignore_files: Sequence[_IgnoreFile]) -> bool:
-    """As in Git, the last matching pattern of the innermost file decides."""
-    for base_directory, rules in reversed(ignore_files):
-        relative_path = os.fsencode(path.relative_to(base_directory))
-        for rule in reversed(rules):
-            if rule.match_path(relative_path, is_directory):
-                return not rule.is_negated
-    return False
-
-
-def _read_ignore_files(base_directory: Path) -> Iterator[_IgnoreFile]:
-    for path in (base_directory / ".git/info/exclude", base_directory / ".gitignore"):
-        if path.is_file():
-            yield _IgnoreFile(base_directory, _read_rules(path))
-
-
-def _read_rules(path: Path) -> list[IgnoreRule]:
-    try:
-        return parse_rules(path.read_bytes())
-    except ValueError as error:
-        raise SwarmLedgerError(f"{path}: {error}") from error
-
-
-def _read_global_rules(repository_path: Path) -> list[IgnoreRule]:
-    """Read Git's `core.excludesFile`, or its default. Git resolves the setting, which may be in an included file."""
-    path = Path(os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config"), "git/ignore")
-    arguments = ["git", "config", "--null", "--path", "--get", "core.excludesFile"]
-    with contextlib.suppress(FileNotFoundError):
-        result = subprocess.run(arguments, cwd=repository_path, capture_output=True, check=False)
-        # Exit code 1 means that the setting is absent.
-        if result.returncode > 1:
-            raise SwarmLedgerError(f"cannot read Git's core.excludesFile: {os.fsdecode(result.stderr).strip()}")
-        if not result.returncode:
-            path = repository_path / os.fsdecode(result.stdout.rstrip(b"\0"))
-    return _read_rules(path) if os.path.isfile(path) else []
-
-
-def _read_outer_ignore_files(root: Path) -> list[_IgnoreFile]:
-    """Return those of the repository around `root`. A directory that it ignores as a whole is no part of it.
-
-    The user's global rules come first, and also apply outside a repository.
-    """
-    paths, ignore_files = [root, *root.parents], list[_IgnoreFile]()
-    depth = next((index for index, path in enumerate(paths) if (path / ".git").exists()), 0)
-    for path in reversed(paths[:depth]):
-        ignore_files += _read_ignore_files(path.parent)
-        if _is_ignored(path, True, ignore_files):
-            depth, ignore_files = 0, []
-            break
-    return [_IgnoreFile(paths[depth], _read_global_rules(paths[depth])), *ignore_files]
 
 
 def _list_pem_key_lines(content: bytes) -> list[bytes]:

@@ -18,7 +18,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import SECRET_MODE, encode_json, sync_directory, write_file
 from swarmledger.site.directory import TOKENS_NAME, Site
 
-_TOKEN_PATTERN = re.compile(rb"trainer-[0-9a-f]{64}")
+TOKEN_PATTERN = re.compile(rb"trainer-[0-9a-f]{64}")
 _ID_LENGTH = 16
 
 
@@ -37,7 +37,7 @@ def get_study_name(site: Site) -> str | None:
 
 def get_record_path(root_path: Path, token: bytes) -> Path | None:
     """Return None if `token` does not have the format of a trainer's token."""
-    if not _TOKEN_PATTERN.fullmatch(token):
+    if not TOKEN_PATTERN.fullmatch(token):
         return None
     return root_path / TOKENS_NAME / f"{hashlib.sha256(token).hexdigest()}.json"
 
