@@ -24,7 +24,7 @@ from simulator.disk import SimulatedDisk
 from simulator.loop import Violation, get_current_process
 from simulator.reference import Tensors, compute_distance, compute_matrix_distance
 from simulator.site import Site
-from simulator.stored_models import DifferenceChecker, holds_model
+from simulator.stored_models import DifferenceChecker, check_retained_copies, holds_model
 from simulator.unmasking import UnmaskingChecker
 from swarmledger.consensus.acceptor import VoterState
 from swarmledger.ledger.encoding import hash_value
@@ -211,6 +211,9 @@ class Checker:
         self.counters.update(f"excluded as {reason.name.lower()}" for _, reason in entry.excluded)
         self.counters["pruned models"] += len(self.history.append_entry(entry))
         self.states.append(self.state)
+        if next_keys != self.member_keys[-2]:
+            previous, members = ([self._sites[key] for key in keys] for keys in self.member_keys[-2:])
+            check_retained_copies(self.history, previous, members, self.damaged)
 
     def _check_selection(self, entry: Entry) -> None:
         """Apply the documented rules for outliers and `min_updates` to the headers of `entry`."""

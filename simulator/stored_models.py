@@ -3,6 +3,7 @@
 import collections
 import hashlib
 import random
+from collections.abc import Container
 
 import safetensors
 
@@ -10,6 +11,7 @@ from harness.stalling_faults import WRONG_HASH_PREFIX
 from simulator.disk import Inode, SimulatedDisk, SimulatedFile
 from simulator.loop import Violation
 from simulator.site import Site
+from swarmledger.ledger.history import History
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import TensorSpec
 from swarmledger.peer.peer import Peer
@@ -43,6 +45,20 @@ class DifferenceChecker:
                 raise Violation("stored_difference", f"a power loss at {site.name} may lose {model_hash.hex()}")
             if get_difference_name(model_hash) not in site.disk.files:
                 del watched[model_hash]
+
+
+def check_retained_copies(
+    history: History, previous: list[Site], members: list[Site], damaged: Container[Site]
+) -> None:
+    """A retained model that a majority of the `previous` members holds is also on a majority of the new `members`."""
+    for round_number, model_hash in history.retained.model_hashes.items():
+        names = {get_model_name(model_hash), get_difference_name(model_hash)}
+        count = sum(site in damaged or not names.isdisjoint(site.disk.files) for site in members)
+        if 2 * count <= len(members) and 2 * sum(holds_model(site.disk, model_hash) for site in previous) > len(
+            previous
+        ):
+            message = f"entry {history.state.round} leaves model {round_number} on {count} of {len(members)} members"
+            raise Violation("durability", message)
 
 
 def holds_model(disk: SimulatedDisk, model_hash: bytes) -> bool:

@@ -69,12 +69,16 @@ class ModelCopyTracker:
             or (model_hash in self.lost_hashes and replica_state != ModelCopyState.REPLICATED)
         )
 
+    def create_report(self) -> bytes:
+        """A change of the members waits for the report of the last committed round, which may be newer than a tick."""
+        self._update_report()
+        return self.missing_rounds
+
     def classify_missing_rounds(
         self, last_round: int, ignored_hashes: Set[bytes] = frozenset()
     ) -> tuple[list[int], bool]:
         """Return the replicated rounds that this peer lacks, and whether it lacks another obtainable one."""
-        self._update_report()
-        report = self.missing_rounds
+        report = self.create_report()
         if ignored_hashes:
             rounds = [number for number, value in self._store.missing.items() if value not in ignored_hashes]
             report = encode_missing_rounds(self._history.state.round, rounds, self._history.first_round)

@@ -6,6 +6,8 @@
 | Joiner | All that it lacks, on a majority of the members including the approved joiners |
 
 Both also wait for the shared files that they lack. Neither waits for a model or a file that nobody can supply.
+
+This verifies the copies. The leader counts them among the next members (`protocol/handover_copies.py`).
 """
 
 import dataclasses
@@ -17,6 +19,7 @@ from swarmledger.archive.file_replication import FileReplication
 from swarmledger.archive.model_copies import ModelCopyTracker
 from swarmledger.ledger.governance import AddMember
 from swarmledger.ledger.history import History
+from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.model_copy_count import CopyId
 from swarmledger.protocol.proposals import PendingProposals
@@ -29,6 +32,8 @@ class _Goal:
     subject: tuple[object, ...]
     last_round: int
     min_verified_at: float
+    members: MemberSet
+    """Those whose disks `safe_ids` refers to."""
     min_copy_count: int = 0
     safe_ids: set[CopyId] = dataclasses.field(default_factory=set)
 
@@ -54,7 +59,7 @@ class ModelHandover:
         self._get_pending = get_pending
         self._context = context
         self._job = context.create_job()
-        self._goal = _Goal((), 0, -math.inf)
+        self._goal = _Goal((), 0, -math.inf, history.state.members)
         self._awaited_ids: list[CopyId] = []
 
     def may_claim_incarnation(self, incarnation: bytes) -> bool:
@@ -91,7 +96,7 @@ class ModelHandover:
         needs_verification = bool(self._history.departures) or self._key not in added_keys
         min_verified_at = self._context.get_time() if needs_verification else -math.inf
         self._set_goal(("join", quorum_gained_at, needs_verification), min_verified_at)
-        # A member that it replaces may vote until the admission. The leader checks the newest model itself.
+        # A member that it replaces may vote until the admission. The leader counts the newest model's copies.
         self._goal.last_round = max(self._goal.last_round, self._history.state.round - 1)
         min_copy_count = (len(self._history.state.members) + len(added_keys)) // 2 + 1
         if min_copy_count > self._goal.min_copy_count:
@@ -99,8 +104,11 @@ class ModelHandover:
         return self._are_missing_copies_safe()
 
     def _set_goal(self, subject: tuple[object, ...], min_verified_at: float) -> None:
+        state = self._history.state
         if self._goal.subject != subject:
-            self._goal = _Goal(subject, self._history.state.round + 1, min_verified_at)
+            self._goal = _Goal(subject, state.round + 1, min_verified_at, state.members)
+        elif self._goal.members is not state.members:
+            self._goal = dataclasses.replace(self._goal, members=state.members, safe_ids=set())
 
     def _are_missing_copies_safe(self) -> bool:
         """A safe copy must also stay replicated according to the heartbeats, which show a later loss of a disk."""

@@ -1,7 +1,8 @@
 """When a member may be removed or replaced, which permits erasing its disk. `copy_survey.py` defines a safe round.
 
 Each peer reads its own copies after the approval of a removal, and then reports two facts about the models that it
-lacks. The leader waits until a majority of the next members reports each, and checks the newest model itself.
+lacks. The leader waits until a majority of the next members reports each, and counts the copies among them
+(`protocol/handover_copies.py`).
 
 | Report | Meaning |
 |---|---|
@@ -64,6 +65,8 @@ class RemovalReadiness:
         self._job = context.create_job()
         self._removals: dict[bytes, RemoveMember | ReplaceMember] = {}
         self._verification = _Verification(0.0, [])
+        self._surveyed_members = history.state.members
+        """Those whose disks the safe rounds refer to."""
         self._is_verifying = False
         self._accepted_losses: list[tuple[Change, set[bytes]]] = []
 
@@ -107,6 +110,8 @@ class RemovalReadiness:
         if self._removals.keys() - previous_ids:
             held_rounds = self._replicas.list_held_rounds(self._history.state.round)
             self._verification = _Verification(self._context.get_time(), [*held_rounds, *self._files.store.manifests])
+        if self._surveyed_members is not self._history.state.members:
+            self._surveyed_members, self._verification.safe_rounds = self._history.state.members, set()
         if self._removals and self._job.is_idle:
             unsafe_rounds, _ = self._find_unsafe_rounds()
             self._is_verifying = bool(self._verification.unread_ids or unsafe_rounds)
@@ -148,5 +153,7 @@ class RemovalReadiness:
             ]
         else:
             leavers = [change.key for change in self._removals.values()]
-            safe_rounds, _ = await self._survey.find_safe_copies(unsafe_rounds, max_age_seconds, excluded_keys=leavers)
-            verification.safe_rounds |= safe_rounds
+            # A change of the members' disks replaces this set, and so discards the result.
+            safe_rounds = verification.safe_rounds
+            new_rounds, _ = await self._survey.find_safe_copies(unsafe_rounds, max_age_seconds, excluded_keys=leavers)
+            safe_rounds.update(new_rounds)

@@ -244,8 +244,7 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
     pending, members = view.pending, view.state.members
     # With several groups, only the leader gets enough heartbeats to know why a change waits.
     has_all_reports = members.group_count == 1 or view.leader == view.key
-    statuses = {key: observation.status for key, observation in view.online.items()}
-    reasons = select_changes(view.history, pending, statuses).deferral_reasons if has_all_reports else {}
+    reasons = select_changes(view.history, pending, view.online).deferral_reasons if has_all_reports else {}
     descriptions = []
     for proposal_id, proposal in pending.proposals.items():
         approvers, is_approved = pending.approvers[proposal_id], proposal_id in pending.approved

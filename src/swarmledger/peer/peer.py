@@ -447,7 +447,7 @@ class Peer:
             catch_up_seconds_left=data.catch_up.estimate_remaining_seconds(),
             link_bytes_per_second=data.bandwidth.link_rate,
             upload_profile=data.upload_profile,
-            missing_rounds=self.model_replicas.missing_rounds,
+            missing_rounds=self.model_replicas.create_report(),
             replica_count=self.model_replicas.count,
             merge=data.session.describe_progress(),
             model_download_seconds=data.catch_up.download_seconds,
@@ -457,8 +457,7 @@ class Peer:
 
     def list_deferred_ids(self) -> list[bytes]:
         """With several groups, only the leader gets enough heartbeats for a correct result."""
-        statuses = {key: observation.status for key, observation in self.replica.detector.online.items()}
-        return list(select_changes(self.history, self.pending, statuses).deferral_reasons)
+        return list(select_changes(self.history, self.pending, self.replica.detector.online).deferral_reasons)
 
     def _handle_commit(self, entry: Entry, dropped: list[tuple[int, bytes]]) -> None:
         """The store goes first, because the next round's session starts from its newest model."""

@@ -31,6 +31,13 @@ from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applicable
 from swarmledger.protocol.admissions import check_single_key
+from swarmledger.protocol.failure_detector import Observation
+from swarmledger.protocol.handover_copies import (
+    MISSING_FILE_REASON,
+    check_file_copies,
+    count_missing_models,
+    list_lagging_keys,
+)
 from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
 from swarmledger.protocol.reports import Status, get_proposal_prefix
 from swarmledger.text import format_list
@@ -47,6 +54,10 @@ class ChangeSet(NamedTuple):
     configuration: Configuration
     """The result of applying `proposals` and `claims`."""
     deferral_reasons: dict[bytes, str]
+    lacks_models: bool
+    """Whether a change of the members is deferred, and no majority of its next members holds some retained model."""
+    lagging_keys: set[Key]
+    """Those of such next members that the rounds outrun."""
 
     @property
     def changes_members(self) -> bool:
@@ -56,7 +67,7 @@ class ChangeSet(NamedTuple):
 def select_changes(
     history: History,
     pending: PendingProposals,
-    online: Mapping[Key, Status],
+    online: Mapping[Key, Observation],
     *,
     allows_membership: bool = True,
     revert: Revert | None = None,
@@ -77,7 +88,7 @@ def select_changes(
 def _select_changes(
     history: History,
     pending: PendingProposals,
-    online: Mapping[Key, Status],
+    observations: Mapping[Key, Observation],
     allows_membership: bool,
     revert: Revert | None,
     model_hash: bytes,
@@ -86,6 +97,8 @@ def _select_changes(
     """Return also the IDs of the deferred proposals that a later entry can apply."""
     state, selected, reasons = history.state, dict[bytes, Proposal](), {}
     configuration, waiting_ids = state.configuration, list[bytes]()
+    online = {key: seen.status for key, seen in observations.items()}
+    lacks_models, lagging_keys = False, set[Key]()
     for proposal_id, proposal in sorted(pending.approved.items(), key=lambda item: _get_order(state, item[1].change)):
         try:
             next_configuration = _apply_checked_proposal(history, configuration, proposal)
@@ -111,16 +124,29 @@ def _select_changes(
             if isinstance(proposal.change, MembershipChange):
                 if not allows_membership:
                     raise LedgerError("a majority of the next members has not stored the model")
-                _check_readiness(state, proposal_id, proposal.change, next_configuration.members, online)
-                _check_reachability(pending, next_configuration.members, online)
-            _check_files(proposal_id, proposal.change, configuration, next_configuration, online)
+                members = next_configuration.members
+                _check_presence(proposal.change, members, online)
+                if missing_count := count_missing_models(state, members, observations):
+                    lacks_models = True
+                    lagging_keys.update(list_lagging_keys(state, members, observations))
+                _check_readiness(state, proposal_id, proposal.change, members, online)
+                if missing_count:
+                    raise LedgerError(
+                        f"a majority of the next members has not stored the models of {missing_count} rounds yet; "
+                        "a site that lacks them may need disk space"
+                    )
+                _check_reachability(pending, members, online)
+                is_removal = isinstance(proposal.change, RemoveMember | ReplaceMember)
+                check_file_copies(state, members, online, get_proposal_prefix(proposal_id) if is_removal else None)
+            _check_new_files(configuration, next_configuration, online)
         except LedgerError as error:
             reasons[proposal_id] = str(error)
             waiting_ids.append(proposal_id)
         else:
             configuration, selected[proposal_id] = next_configuration, proposal
     claims = select_claims(state.study_id, configuration.members, online)
-    return ChangeSet(selected, claims, apply_changes(configuration, (), claims), reasons), waiting_ids
+    configuration = apply_changes(configuration, (), claims)
+    return ChangeSet(selected, claims, configuration, reasons, lacks_models, lagging_keys), waiting_ids
 
 
 def select_revert(history: History, pending: PendingProposals) -> Revert | None:
@@ -194,19 +220,22 @@ def has_voting_majority(members: MemberSet, statuses: Mapping[Key, Status]) -> b
     return voter_count >= members.majority
 
 
+def _check_presence(change: MembershipChange, members: MemberSet, online: Mapping[Key, Status]) -> None:
+    if isinstance(change, JoinChange) and change.member.key not in online:
+        raise LedgerError(f"{change.member.name!r} is not online")
+    if not has_voting_majority(members, online):
+        raise LedgerError("a majority of the next members is not online")
+
+
 def _check_readiness(
     state: StudyState, proposal_id: bytes, change: MembershipChange, members: MemberSet, online: Mapping[Key, Status]
 ) -> None:
     if isinstance(change, JoinChange):
-        status = online.get(change.member.key)
-        if status is None:
-            raise LedgerError(f"{change.member.name!r} is not online")
+        status = online[change.member.key]
         if not status.is_recovered or status.model_round < state.round:
             raise LedgerError(f"{change.member.name!r} is catching up")
         if status.awaits_model_copies:
             raise LedgerError(f"{change.member.name!r} waits until a majority holds verified copies of older models")
-    if not has_voting_majority(members, online):
-        raise LedgerError("a majority of the next members is not online")
     # A member's status may precede the last commit.
     if sum(key in members and status.has_entries(state.round - 1) for key, status in online.items()) < members.majority:
         raise LedgerError("a majority of the next members does not have all entries yet")
@@ -222,27 +251,14 @@ def _check_readiness(
             )
 
 
-def _check_files(
-    proposal_id: bytes,
-    change: Change,
-    configuration: Configuration,
-    next_configuration: Configuration,
-    online: Mapping[Key, Status],
+def _check_new_files(
+    configuration: Configuration, next_configuration: Configuration, online: Mapping[Key, Status]
 ) -> None:
-    """A file that no online member holds delays no change of the members, which could not lose it.
-
-    A removal counts only the copies that were read after its approval.
-    """
     new_ids = set(list_settings_files(next_configuration.settings)) - set(list_settings_files(configuration.settings))
-    prefixes, members = {file_id.prefix for file_id in new_ids}, next_configuration.members
-    if isinstance(change, MembershipChange):
-        prefixes = {item for key in online if key in configuration.members for item in online[key].file_prefixes}
-    if isinstance(change, RemoveMember | ReplaceMember):
-        removal_prefix = get_proposal_prefix(proposal_id)
-        online = {key: status for key, status in online.items() if removal_prefix in status.verified_removal_prefixes}
-    for prefix in prefixes:
+    members = next_configuration.members
+    for prefix in (file_id.prefix for file_id in new_ids):
         if sum(key in members and prefix in status.file_prefixes for key, status in online.items()) < members.majority:
-            raise LedgerError("a majority of the next members has not stored the code or a published model yet")
+            raise LedgerError(MISSING_FILE_REASON)
 
 
 def _check_support(

@@ -75,7 +75,7 @@ class CommandQueue:
         commands = (command for batch in self._batches.values() for command in batch.commands)
         return all(isinstance(command.operation, Evaluate) and command.signer in keys for command in commands)
 
-    def select_commands(self, now: float) -> tuple[Command, ...]:
+    def select_commands(self, now: float, excluded_types: tuple[type, ...] = ()) -> tuple[Command, ...]:
         """Return the oldest batches that fit in a decision or an entry. They stay queued until they are committed."""
         self._follow_log()
         # A site stops resending a command once its request has failed. The command must not take effect much later.
@@ -83,6 +83,8 @@ class CommandQueue:
         self._batches = {key: batch for key, batch in self._batches.items() if batch.last_received_at > expired_at}
         selected, byte_count = list[Command](), 0
         for commands in self._iterate_batches():
+            if any(isinstance(command.operation, excluded_types) for command in commands):
+                continue
             selected += commands
             if (byte_count := byte_count + len(encode_value(commands))) >= tuning.MAX_DECISION_COMMAND_BYTES:
                 break

@@ -1,6 +1,7 @@
 """What a leader proposes when phase 1 leaves it the choice: a decision, a revert, or the entry of the merge."""
 
 import functools
+import logging
 import math
 from collections.abc import Container, Set
 
@@ -8,8 +9,9 @@ from msgspec.structs import replace
 
 from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader
+from swarmledger.ledger.commands.model_records import PublishModel
 from swarmledger.ledger.entry import Decision, Entry, ExclusionReason
-from swarmledger.ledger.governance import Revert
+from swarmledger.ledger.governance import MembershipChange, Revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.masking_keys import MaskingKeys, select_masking_keys
 from swarmledger.ledger.signing import Key
@@ -29,6 +31,9 @@ from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.command_queue import CommandQueue
 from swarmledger.replica.reachability import ReachabilityMonitor
+from swarmledger.text import format_list
+
+logger = logging.getLogger(__name__)
 
 
 class EntryBuilder:
@@ -68,6 +73,8 @@ class EntryBuilder:
         self._handover_started_at: float | None = None
         self._is_storing_model = False
         """Whether the handover waits for the model, and not only for the last decision."""
+        self._models_missing_at: float | None = None
+        """When the next members last lacked a retained model, once the entry has begun to wait for that."""
         self._revert_started_at: float | None = None
         self._claims_seen_at: float | None = None
         self._entry_ready_at: float | None = None
@@ -85,7 +92,9 @@ class EntryBuilder:
         if revert is not None and self._is_revert_possible(revert, now):
             self.planner.discard_list()
             model = ModelId(revert.model_hash, revert.manifest_hash)
-            entry = self._build_entry(model, revert, now) if self.is_model_available(model.model_hash) else None
+            entry = (
+                self._build_entry(model, revert, deadline, now) if self.is_model_available(model.model_hash) else None
+            )
         else:
             entry = self._run_merge(deadline, now)
             if self.planner.plan.masked_list and not state.masked_list:
@@ -220,7 +229,7 @@ class EntryBuilder:
         if plan.model is None or not (plan.updates or is_base_model_due or self._environment.get_pending().approved):
             self.required_model = self._handover_started_at = None
             return None
-        entry = self._build_entry(plan.model, None, now)
+        entry = self._build_entry(plan.model, None, deadline, now)
         return entry if entry and (entry.updates or is_base_model_due or entry.proposals) else None
 
     def _has_unseen_members(self, now: float, *, is_collecting: bool) -> bool:
@@ -236,14 +245,13 @@ class EntryBuilder:
         may_resign = is_collecting and bool(keys) and keys[-1] in self._reachability.unreachable_since
         return may_resign or (bool(keys) and now - self._started_at <= detector.timeout_seconds)
 
-    def _build_entry(self, model: ModelId, revert: Revert | None, now: float) -> Entry | None:
+    def _build_entry(self, model: ModelId, revert: Revert | None, deadline: float, now: float) -> Entry | None:
         """Return None while the next members are storing `model`: a majority now can be a minority of those."""
         state, pending, online = self._history.state, self._environment.get_pending(), self._detector.online
-        statuses = {key: seen.status for key, seen in online.items()}
         # One vote for an entry that cannot commit would bind every later ballot, and block `retention` and decisions.
         if revert is None and not self._can_majority_store(model.model_hash):
             if not self.planner.plan.updates:
-                changes = select_changes(self._history, pending, statuses, allows_membership=False)
+                changes = select_changes(self._history, pending, online, allows_membership=False)
                 entry = self._create_entry(model, changes, now, is_revert=False)
                 return None if entry.needs_stored_model else entry
             if state.masked_list is None:
@@ -253,8 +261,12 @@ class EntryBuilder:
             if self._table.can_majority_store(state.members.keys, model.model_hash):
                 return None
         select_model_changes = functools.partial(select_changes, revert=revert, model_hash=model.model_hash)
-        changes = select_model_changes(self._history, pending, statuses)
-        holders = {key: status for key, status in statuses.items() if model.model_hash in status.model_hashes}
+        changes = select_model_changes(self._history, pending, online)
+        if self.planner.plan.updates and now < deadline and self._should_wait_for_models(changes, now):
+            self._is_storing_model = True
+            self.required_model, self._handover_started_at = model, self._handover_started_at or now
+            return None
+        holders = {key: seen.status for key, seen in online.items() if model.model_hash in seen.status.model_hashes}
         current_holders = {key: status for key, status in holders.items() if status.voter.position == state.position}
         next_members = changes.configuration.members
         if changes.changes_members and not has_voting_majority(next_members, current_holders):
@@ -264,8 +276,29 @@ class EntryBuilder:
             wait_seconds = max(state.settings.round_interval_seconds, min_seconds)
             if now - self._handover_started_at < wait_seconds:
                 return None
-            changes = select_model_changes(self._history, pending, statuses, allows_membership=False)
+            changes = select_model_changes(self._history, pending, online, allows_membership=False)
         return self._create_entry(model, changes, now, is_revert=revert is not None)
+
+    def _should_wait_for_models(self, changes: ChangeSet, now: float) -> bool:
+        """Rounds that end before their deadline could add models faster than the next members download them.
+
+        The wait outlasts the downloads by a failure timeout, in which those members survey the copies and report.
+        """
+        if changes.lagging_keys and self._models_missing_at is None:
+            self._models_missing_at = now
+            online = self._detector.online
+            if keys := [key for key in changes.lagging_keys if online[key].status.is_catching_up]:
+                state, learners = self._history.state, self._environment.get_pending().learners
+                names = format_list(sorted((learners.get(key) or state.members.get_member(key)).name for key in keys))
+                message = "round %d may last until its deadline: a change of the members needs the downloads of %s"
+                logger.warning(message, state.round + 1, names)
+        if self._models_missing_at is None:
+            return False
+        if changes.lacks_models:
+            self._models_missing_at = now
+        approved = self._environment.get_pending().approved
+        is_deferred = any(isinstance(approved[key].change, MembershipChange) for key in changes.deferral_reasons)
+        return is_deferred and now < self._models_missing_at + self._detector.timeout_seconds
 
     def _select_masking_keys(self, changes: ChangeSet) -> MaskingKeys:
         if not changes.configuration.settings.secure_aggregation:
@@ -316,7 +349,8 @@ class EntryBuilder:
             decisions=state.decisions,
             checkpoint_hash=state.checkpoint_hash,
             membership_hash=state.membership_hash,
-            commands=self._commands.select_commands(now),
+            # The next members cannot hold a model that the same entry publishes.
+            commands=self._commands.select_commands(now, (PublishModel,) if changes.changes_members else ()),
         )
         return replace(entry, pinned_rounds=_list_pinned_rounds(state, entry))
 
