@@ -346,3 +346,64 @@ def test_declared_changes_and_restored_models_are_accepted(peer, start_trainer):
             trainer.model.eval()(torch.zeros(1, 4))
         trainer.model.train()
     assert trainer.callback.model_round == first_round
+
+
+@pytest.mark.slow
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(("worker_count", "reload_interval"), [(0, 1), (2, 0)])
+def test_global_seed_does_not_determine_the_samples_in_lightning(create_cluster, worker_count, reload_interval):
+    lightning = pytest.importorskip("lightning")
+    from swarmledger.lightning import SwarmCallback
+
+    class Regressor(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.linear, self.samples = nn.Linear(4, 1), []
+
+        def train_dataloader(self):
+            return opacus.data_loader.DPDataLoader.from_data_loader(create_loader(num_workers=worker_count))
+
+        def configure_optimizers(self):
+            options = {"data_loader": create_loader(), "noise_multiplier": 2.0, "max_grad_norm": 1.0}
+            optimizer = torch.optim.SGD(self.parameters(), 0.1)
+            return opacus.PrivacyEngine().make_private(module=self, optimizer=optimizer, **options)[1]
+
+        def training_step(self, batch, batch_index):
+            self.samples.append(batch[1].tolist())
+            return nn.functional.mse_loss(self.linear(batch[0]), batch[1])
+
+    weights = {name: value.numpy() for name, value in Regressor().state_dict().items()}
+    samples = []
+    for _ in range(2):
+        cluster = create_cluster(1, **list_settings(8) | {"weights": weights, "max_rounds": 1})
+        torch.manual_seed(42)
+        lightning.Trainer(
+            max_epochs=-1,
+            callbacks=[SwarmCallback(cluster[0].path, sample_count=400, sync_frequency=20)],
+            reload_dataloaders_every_n_epochs=reload_interval,
+            accelerator="cpu",
+            barebones=True,
+        ).fit(module := Regressor())
+        samples.append(module.samples)
+    assert len(samples[0]) == 20 and all(first != second for first, second in zip(*samples, strict=True))
+
+
+def mix_records(trainer):
+    inputs, targets = next(iter(trainer.loader))
+    trainer.take_step((inputs + inputs[0], targets))
+
+
+def skip_empty_samples(trainer):
+    for batch in itertools.islice(trainer.loader, 60):
+        if len(batch[0]):
+            trainer.take_step(batch)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the callback sees only the number of rows and their clipping"
+)
+@pytest.mark.parametrize(("take_step", "batch_size"), [(mix_records, 40), (skip_empty_samples, 1)])
+def test_mixed_records_and_selected_batches_are_refused(start_trainer, take_step, batch_size):
+    trainer = start_trainer(data_loader=create_loader(batch_size=batch_size))
+    with pytest.raises(SwarmLedgerError):
+        take_step(trainer)

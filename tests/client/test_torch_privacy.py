@@ -154,7 +154,7 @@ def test_all_ranks_stop_at_the_budget(create_cluster, tmp_path, mode):
 
 @pytest.fixture(scope="module")
 def peer(tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("privacy"), 1, **list_settings(1000))
+    cluster = Cluster(tmp_path_factory.mktemp("privacy"), 1, **list_settings(1000) | {"round_interval_seconds": 3600})
     try:
         cluster.start()
         yield cluster[0]
