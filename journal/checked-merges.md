@@ -20,7 +20,7 @@ The first version ran the self-test only at the start and after a mismatch. A fa
 
 All cases took 50 ms, which is too much for each round of 1,000 peers on one machine. A stage runs only its study's cases, in 2 to 7 ms each, and an encoding stops before their merge: a member whose sums are wrong keeps its update. A smaller test model was a wrong guess, because its chunks mixed dtypes and so would have skipped the native `lossless` kernels. Its tensors are now aligned to the chunks.
 
-Only the last chunk ran it, but the members keep the chunks of an owner that crashes or whose last chunks move. The simulator committed a wrong model in both cases. So a merge of several batches also runs it with its first one, and after a move. One run takes 0.7 to 0.9 ms of CPU time, or 3.6 ms with secure aggregation. Running it with every batch would close the remaining gap, a fault that begins inside the stage and is followed by a crash; that was not built.
+Only the last chunk ran it, but the members keep the chunks of an owner that crashes or whose last chunks move. The simulator committed a wrong model in both cases. So a merge of several batches also runs it with its first one, and after a move. One run takes 0.7 to 0.9 ms of CPU time, or 3.6 ms with secure aggregation. That left a fault that begins inside the stage, so [every batch now runs it](bug-kernel-fault-inside-a-stage.md).
 
 ## Masks that are wrong for some chunks
 

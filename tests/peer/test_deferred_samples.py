@@ -52,7 +52,6 @@ def test_encoding_stores_each_batch_before_its_sample():
     stage.run_batch([0, 1])
     stage.run_batch([LAST_INDEX])
     assert stage.events == [("store", 0, 1), ("sample", 0), ("store", LAST_INDEX), ("sample", LAST_INDEX)]
-    stage.health.verify_study_kernels.assert_called_once()
 
 
 @pytest.mark.parametrize("is_merge", [False, True])

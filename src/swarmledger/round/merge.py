@@ -48,6 +48,9 @@ def estimate_sum_bytes(layout: ModelLayout) -> int:
 class Arithmetic(Protocol):
     """The two operations of a merge on the chunk at `index`. They run in worker threads."""
 
+    code_bits: int
+    """The size of the masked codes, or 0 for plain updates."""
+
     def sum_inputs(self, index: int, inputs: Sequence[Buffer], base: Buffer) -> Buffer:
         """Return the partial sum of this peer's group."""
 
@@ -155,11 +158,12 @@ class Merge:
         async def run_stage(
             indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeChunk
         ) -> None:
-            await self.run_stage(base, indices, inputs, output, apply_to_batch(compute))
+            await self.run_stage(base, indices, inputs, output, apply_to_batch(compute), arithmetic.code_bits)
 
         if self._state.members.group_count == 1:
             merge_batch = merge_batch or apply_to_batch(compute_merged_chunk)
-            return await self.run_stage(base, self.summed_chunks, inputs, self.difference.chunks, merge_batch)
+            output = self.difference.chunks
+            return await self.run_stage(base, self.summed_chunks, inputs, output, merge_batch, arithmetic.code_bits)
         sums = {index: self._inputs.get_chunks(sum_id) for index, sum_id in self.sum_ids.items()}
         stages = [run_stage(self._combined_chunks, [*sums.values()], self.difference.chunks, arithmetic.combine_sums)]
         if inputs:
@@ -167,10 +171,16 @@ class Merge:
         await run_until_first(*stages)
 
     async def run_stage(
-        self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeBatch
+        self,
+        base: StoredModel,
+        indices: list[int],
+        inputs: list[ChunkSet],
+        output: ChunkSet,
+        compute: ComputeBatch,
+        code_bits: int,
     ) -> None:
         """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
-        check = StageCheck(self._health, is_merge=True, is_exhaustive=self.attempt > 0)
+        check = StageCheck(self._health, code_bits=code_bits, is_merge=True, is_exhaustive=self.attempt > 0)
         running_indices: set[int] = set()
         start_lock = asyncio.Lock()
 
@@ -241,13 +251,6 @@ class Merge:
                 if job_indices:
                     await run_job(job_indices, batch_count)
 
-        async def verify_after_move() -> None:
-            """The members keep the chunks that this owner has delivered before the leader moved the others."""
-            while True:
-                await self._inputs.changed.wait_until(lambda: check.is_started and not indices)
-                await self._runtime.run_blocking(check.verify_stage)
-                await self._inputs.changed.wait_until(lambda: indices)
-
         # Wake the readers of `output`, because a cancelled stage's job may have stored chunks without notifying them.
         output.changed.notify()
-        await run_until_first(*(run_jobs() for _ in range(count_merge_jobs(self._runtime))), verify_after_move())
+        await run_until_first(*(run_jobs() for _ in range(count_merge_jobs(self._runtime))))

@@ -39,6 +39,7 @@ class PlainReducer:
 
     def __init__(self, merge: Merge, inputs: Inputs, codec: Codec, encoding: str) -> None:
         self.merge = merge
+        self.code_bits = 0
         self._inputs = inputs
         self._codec = codec
         self._encoding = encoding

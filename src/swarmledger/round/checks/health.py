@@ -87,10 +87,12 @@ class KernelHealth:
         if failed_names := self_test.run_self_test():
             self.record_fault(f"the kernel self-test failed for {', '.join(failed_names)}")
 
-    def verify_study_kernels(self, *, is_merge_tested: bool) -> None:
-        """Raise MismatchError unless the study's cases of the self-test pass. A single failure is only a mismatch."""
+    def verify_study_kernels(self, *, code_bits: int, is_merge_tested: bool) -> None:
+        """Raise MismatchError unless a stage's cases of the self-test pass. A single failure is only a mismatch."""
+        settings = self._get_settings()
         for is_last_attempt in (False, True):
-            if not (failed_names := self_test.run_self_test(self._get_settings(), is_merge_tested=is_merge_tested)):
+            failed_names = self_test.run_self_test(settings, code_bits=code_bits, is_merge_tested=is_merge_tested)
+            if not failed_names:
                 return
             cause = f"the kernel self-test failed for {', '.join(failed_names)}"
             if is_last_attempt:

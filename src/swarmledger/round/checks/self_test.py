@@ -1,6 +1,6 @@
 """A known-answer test of the kernels: it merges a fixed model with every encoding and merge rule.
 
-A peer runs all cases at its start and after a mismatch, and its study's cases in each encoding and each merge.
+A peer runs all cases at its start and after a mismatch, and a stage's cases in each of its batches.
 spec/merge.md defines the merged bytes, so the expected digests are the same on every CPU.
 """
 
@@ -54,10 +54,15 @@ class _Case(NamedTuple):
     code_bits: int = 0
 
 
-def run_self_test(settings: StudySettings | None = None, *, is_merge_tested: bool = True) -> list[str]:
-    """Return the names of the cases with a wrong result. With `settings`, run only those that such a study uses."""
+def run_self_test(
+    settings: StudySettings | None = None, *, code_bits: int = 0, is_merge_tested: bool = True
+) -> list[str]:
+    """Return the names of the cases with a wrong result.
+
+    With `settings`, run only those of such a study's updates, which are masked codes unless `code_bits` is 0.
+    """
     failed_names = []
-    for case in _CASES if settings is None else _select_cases(settings):
+    for case in _CASES if settings is None else _select_cases(settings, code_bits, is_merge_tested):
         update_digest, model_digest = case.expected_digests
         if not native.IS_AVAILABLE:
             update_digest = _UPDATE_DIGESTS_WITHOUT_DELTAS.get(case.encoding, update_digest)
@@ -73,10 +78,13 @@ def run_self_test(settings: StudySettings | None = None, *, is_merge_tested: boo
     return failed_names
 
 
-def _select_cases(settings: StudySettings) -> list[_Case]:
+def _select_cases(settings: StudySettings, code_bits: int, is_merge_tested: bool) -> list[_Case]:
+    """A masked case encodes its merged chunks as int8, so only the plain case covers another `merged_encoding`."""
     plain_key = settings.merged_encoding, settings.merge
-    is_masked = settings.secure_aggregation
-    return [case for case in _CASES if (case.encoding, case.rule_name) == plain_key or (is_masked and case.code_bits)]
+    cases = [case for case in _CASES if code_bits and case.code_bits == code_bits]
+    if not cases or (is_merge_tested and settings.merged_encoding != "int8"):
+        cases += [case for case in _CASES if (case.encoding, case.rule_name) == plain_key]
+    return cases
 
 
 def _compute_digest(chunks: list[Buffer]) -> str:

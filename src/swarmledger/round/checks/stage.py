@@ -6,8 +6,11 @@ No result leaves a stage unless all of this holds:
 |---|---|
 | Two runs give the same digest. | A transient fault in the computation |
 | The inputs and the base have their digests after both runs. | A changed buffer, which both runs would read |
-| For a sample of the chunks, the NumPy kernels give that digest too. | A kernel that is wrong in every run |
-| With the last chunk, the study's cases of the self-test pass. | A fault that NumPy shares, as a wrong CPU's is |
+| Between the two runs, the stage's cases of the self-test pass. | A kernel that is wrong in every call |
+| For a sample of the chunks, the NumPy kernels give that digest too. | A native kernel that is wrong for some values |
+
+A fault that changes both runs alike also lasts through the self-test between them, whenever it begins and ends. So a
+stored batch needs no later self-test, and stays valid if its peer crashes, stalls or loses its other chunks.
 
 A run computes its own digest, so the receiver detects any later change of the result.
 
@@ -54,11 +57,15 @@ ComputeChunks: TypeAlias = Callable[[Mapping[int, Buffer]], dict[int, ComputedCh
 class StageCheck:
     """Thread-safe. The sample is the first chunk of each combination of dtypes, and one in `SAMPLE_INTERVAL` or more.
 
-    While the peer is faulty, or with `is_exhaustive`, it is every chunk.
+    While the peer is faulty, or with `is_exhaustive`, it is every chunk. `code_bits` is the size of the stage's masked
+    codes, or 0 for plain updates.
     """
 
-    def __init__(self, health: KernelHealth, *, is_merge: bool = False, is_exhaustive: bool = False) -> None:
+    def __init__(
+        self, health: KernelHealth, *, code_bits: int = 0, is_merge: bool = False, is_exhaustive: bool = False
+    ) -> None:
         self._health = health
+        self._code_bits = code_bits
         self._is_merge = is_merge
         self._is_exhaustive = is_exhaustive
         self._chunk_numbers = itertools.count()
@@ -67,7 +74,6 @@ class StageCheck:
         self._deferred_samples: set[Callable[[], None]] = set()
         """Those that have not passed yet."""
         self._is_ending = False
-        self.is_started = False
 
     def compute_chunks(
         self,
@@ -83,10 +89,7 @@ class StageCheck:
         `verify_inputs` raises an error for changed buffers, or replaces them and returns their number.
         """
         sample = self._select_sample(indices, base, last_index)
-        results = self._compute_until_verified(base, indices, compute, sample, verify_inputs)
-        if last_index in indices:
-            self.verify_stage()
-        return results
+        return self._compute_until_verified(base, indices, compute, sample, verify_inputs)
 
     def compute_and_store(
         self,
@@ -102,12 +105,12 @@ class StageCheck:
         An encoding ends when all its jobs have returned. A merge ends when `last_index` is stored, so that batch first
         repeats the unfinished samples: a job cannot wait for another.
         """
-        is_first_batch, self.is_started = not self.is_started, True
-        if self._is_merge and is_first_batch and last_index not in indices:
-            # The members keep the chunks of an owner that fails before its last one.
-            self._health.verify_study_kernels(is_merge_tested=True)
         is_large = base.content.layout.chunk_count >= _MIN_DEFERRING_CHUNK_COUNT
-        if not is_large or self._samples_all_chunks or (self._is_merge and last_index in indices):
+        if self._is_merge and last_index in indices:
+            results = self.compute_chunks(base, indices, compute, last_index, verify_inputs)
+            self._finish_deferred_samples()
+            return store(results)
+        if not is_large or self._samples_all_chunks:
             return store(self.compute_chunks(base, indices, compute, last_index, verify_inputs))
         sample = self._select_sample(indices, base, last_index)
         results = self._compute_until_verified(base, indices, compute, set(), verify_inputs)
@@ -120,7 +123,7 @@ class StageCheck:
                 raise self._health.record_fault(f"a stored result of the chunks {sorted(sample)} is wrong")
 
         self._deferred_samples.add(verify_sample)
-        # `verify_stage` sets this flag before it reads the set, so at least one of the two jobs runs the sample.
+        # `_finish_deferred_samples` sets this flag before it reads the set, so one of the two jobs runs the sample.
         is_deferred = not self._is_ending
         if is_deferred:
             store(results)
@@ -128,20 +131,15 @@ class StageCheck:
         self._deferred_samples.discard(verify_sample)
         if not is_deferred:
             store(results)
-        if last_index in indices:
-            self.verify_stage()
 
     @property
     def _samples_all_chunks(self) -> bool:
         return self._is_exhaustive or self._health.is_faulty
 
-    def verify_stage(self) -> None:
-        """Run the checks that end a stage. The caller does so if the stage ends without its `last_index`."""
-        if self._is_merge:
-            self._is_ending = True
-            for verify_sample in self._deferred_samples.copy():
-                verify_sample()
-        self._health.verify_study_kernels(is_merge_tested=self._is_merge)
+    def _finish_deferred_samples(self) -> None:
+        self._is_ending = True
+        for verify_sample in self._deferred_samples.copy():
+            verify_sample()
 
     def _compute_until_verified(
         self,
@@ -153,7 +151,10 @@ class StageCheck:
     ) -> dict[int, ComputedChunk[DetailsT]]:
         for _ in range(_MAX_ATTEMPT_COUNT):
             bases = dict(zip(sorted(indices), base.read_unverified_chunks(sorted(indices)), strict=True))
-            first, second = _run_computation(compute, bases), _run_computation(compute, bases)
+            first = _run_computation(compute, bases)
+            if bases:
+                self._health.verify_study_kernels(code_bits=self._code_bits, is_merge_tested=self._is_merge)
+            second = _run_computation(compute, bases)
             sampled_bases = bases if isinstance(first, Exception) else {index: bases[index] for index in sample}
             with native.use_numpy_kernels():
                 reference = _run_computation(compute, sampled_bases) if sampled_bases else {}

@@ -65,6 +65,7 @@ class MaskedReducer:
         self._round = masked_round
         self._scale = masked_round.ring.decode_scale(scale)
         self._codec = masked_round.ring.get_codec(self._scale)
+        self.code_bits = self._codec.code_bits
         self._masked_sum = masked_round.inputs.get_chunks(self.masked_sum_id)
         self._added_chunks: list[int] = []
         """The owned chunks whose masked sums this peer computes from the updates."""
@@ -132,7 +133,9 @@ class MaskedReducer:
             return await self._reduce_inputs(base, [])
         updates = [self._round.inputs.get_chunks(object_id) for object_id in self.listed_sites]
         await run_until_first(
-            self.merge.run_stage(base, self._added_chunks, updates, self._masked_sum, _add_masked_updates),
+            self.merge.run_stage(
+                base, self._added_chunks, updates, self._masked_sum, _add_masked_updates, self.code_bits
+            ),
             self._unmask_sums(base),
         )
 

@@ -106,7 +106,11 @@ class StagedSubmission(Submission):
         """None until the update is complete. It must not leave the site."""
         self.masked: MaskedUpdate | None = None
         self._ring = ring
-        self._masking_check = StageCheck(services.kernel_health)
+        self._check = StageCheck(services.kernel_health, code_bits=ring.codec.code_bits)
+        self._masking_checks = {
+            codec.code_bits: StageCheck(services.kernel_health, code_bits=codec.code_bits)
+            for codec in (ring.codec, ring.narrowest_codec)
+        }
         self._base_hash = b""
         self._step_count = 0
         self._measurements: dict[int, Measurement] = {}
@@ -210,11 +214,11 @@ class StagedSubmission(Submission):
         use_bases: Callable[[Mapping[int, Buffer]], None],
     ) -> dict[int, _ChunkDetails]:
         """With `masked`, the same pass gives the payloads, which are stored there. Each run calls `use_bases`."""
+        codec = self._ring.get_codec(masked.scale) if masked else self._ring.codec
 
         def compute_payloads(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[_ChunkDetails]]:
             parameters = (masked.scale, masked.distance, masked.secrets) if masked else ()
             selected = {index: chunks[index] for index in bases}
-            codec = self._ring.get_codec(masked.scale) if masked else self._ring.codec
             measured = codec.measure_chunks(selected, bases, self.sample_count, *parameters)
             payloads = [item.payload or bytearray() for item in measured.values()]
             if masked and masked.has_checksums:
@@ -227,7 +231,7 @@ class StagedSubmission(Submission):
             use_bases(bases)
             return results
 
-        check = self._check if masked is None else self._masking_check
+        check = self._check if masked is None else self._masking_checks[codec.code_bits]
         results = check.compute_chunks(base, chunks, compute_payloads, self._layout.chunk_count - 1, verify_inputs)
         if masked is not None:
             # A new scale or another submission releases the masked chunks, but this submission continues.
