@@ -258,7 +258,8 @@ def _has_other_groups(entry: Mapping[str, Any], earlier: EarlierRound) -> bool:
 def _is_vector_exposed(base: Array, values: Sequence[Array], changes: _Changes, limits: WithholdingLimits) -> bool:
     """Return whether too few sites of some group change the vector, and one of them by more than rounding noise."""
     epsilon, exact_base = float(ml_dtypes.finfo(base.dtype).eps), base.astype(np.float64)
-    noise = np.maximum(epsilon * abs(exact_base), min(epsilon, 2.0**-23) * abs(exact_base).max())
+    noise_magnitudes = np.minimum(2**10 * abs(exact_base), min(abs(exact_base).max(), 1))
+    noise = np.maximum(epsilon * abs(exact_base), min(epsilon, 2.0**-23) * noise_magnitudes)
     is_trained = [np.any(abs(item.astype(np.float64) - exact_base) > noise) for item in values]
     counts = (np.count_nonzero(changes.upper[changes.groups == group]) for group in changes.groups[is_trained])
     return any(count < limits.min_count for count in counts)

@@ -11,6 +11,7 @@ from swarmledger.merge import native
 from swarmledger.merge.codecs import COMPRESSION_NAMES, create_codec
 from swarmledger.merge.ring import codec as ring_codec
 from swarmledger.merge.ring import lanes, payloads
+from swarmledger.merge.ring.fitting import find_inaccurate_matrices
 from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError
 from tests.merge.helpers import FLOAT_NAMES, create_layout, split_chunks
 from tests.merge.ring_rounds import RingRound
@@ -190,3 +191,63 @@ def test_vector_that_every_site_clamps_at_zero_is_non_negative_in_a_secure_round
     base = {"bias": generator.normal(0, 0.1, 512).astype(dtype)}
     updates = [{"bias": (base["bias"] + generator.normal(0, 0.001, 512)).clip(0).astype(dtype)} for _ in SAMPLE_COUNTS]
     assert merge_updates(SECURE_ENCODINGS[0], base, updates)["bias"].min() == 0
+
+
+def create_models_with_constants(dtype_name, shape, constant, seed):
+    """Return the models, and which elements hold `constant` in all of them. The others have steps of about 0.01."""
+    generator = np.random.default_rng(seed)
+    is_constant = generator.random(shape) < generator.choice([0.01, 0.5, 0.9])
+    is_constant.flat[generator.choice(is_constant.size, 2, replace=False)] = True, False
+    base = np.where(is_constant, constant, generator.normal(0, 0.05, shape))
+    models = create_models(dtype_name, base, lambda: base + ~is_constant * generator.normal(0, 0.01, shape))
+    return models, is_constant
+
+
+def measure_relative_error(base, updates, merged):
+    """Return the L2 error of the tensor `w`, divided by the sites' mean step."""
+    steps = [update["w"].astype("f8") - base["w"].astype("f8") for update in updates]
+    error = merged["w"].astype("f8") - base["w"].astype("f8") - np.average(steps, 0, SAMPLE_COUNTS)
+    return np.linalg.norm(error) / np.average([np.linalg.norm(step) for step in steps], 0, SAMPLE_COUNTS)
+
+
+LARGE_CONSTANTS = [
+    *(("F64", value) for value in (1e30, -1e300)),
+    *(("F32", value) for value in (-1e9, 1e20, float(np.finfo("f4").min), float(np.finfo("f4").max))),
+    *(("BF16", value) for value in (-1e9, -(2.0**127))),
+    ("F16", -65504.0),
+]
+
+
+@pytest.mark.parametrize("encoding", [*COMPRESSION_NAMES, *SECURE_ENCODINGS])
+@pytest.mark.parametrize(("dtype_name", "constant"), LARGE_CONSTANTS)
+@pytest.mark.parametrize("clip_distance", [None, 1e3])
+def test_vector_with_large_constants_is_trained(encoding, dtype_name, constant, clip_distance):
+    for seed in range(3):
+        (base, *updates), is_constant = create_models_with_constants(dtype_name, (700,), constant, seed)
+        merged = merge_updates(encoding, base, updates, clip_distance)
+        assert merged["w"][is_constant].tobytes() == base["w"][is_constant].tobytes()
+        assert measure_relative_error(base, updates, merged) < (0.05 if base["w"].itemsize == 2 else 1e-6)
+
+
+@pytest.mark.parametrize("encoding", [*COMPRESSION_NAMES, *SECURE_ENCODINGS])
+@pytest.mark.parametrize(("dtype_name", "constant"), LARGE_CONSTANTS)
+def test_matrix_with_large_constants_is_trained_or_withheld(encoding, dtype_name, constant):
+    """The codes of a 16-bit matrix must hold the dither of its constants, so a secure round may withhold it."""
+    max_error = {"int4": 0.2, "int2": 0.7, "secure-int2": 0.7}.get(encoding, 0.05)
+    for seed in range(3):
+        (base, *updates), is_constant = create_models_with_constants(dtype_name, SHAPE, constant, seed)
+        if encoding in SECURE_ENCODINGS and base["w"].itemsize == 2:
+            ring_round = RingRound(base, updates, SAMPLE_COUNTS, group_count=2)
+            if find_inaccurate_matrices(ring_round.choose_scale(), ring_round.weigh_updates()) == ["w"]:
+                continue
+        merged = merge_updates(encoding, base, updates)
+        assert merged["w"][is_constant].tobytes() == base["w"][is_constant].tobytes()
+        assert measure_relative_error(base, updates, merged) < max_error
+
+
+@pytest.mark.xfail(strict=True, reason="a vector has one step, and a summary states only its largest change")
+def test_vector_with_a_decaying_mask_value_is_trained_in_a_secure_round():
+    (base, *updates), is_constant = create_models_with_constants("F32", (700,), float(np.finfo("f4").min), 0)
+    for update in updates:
+        update["w"][is_constant] *= 0.999
+    assert np.any(merge_updates(SECURE_ENCODINGS[0], base, updates)["w"][~is_constant] != base["w"][~is_constant])

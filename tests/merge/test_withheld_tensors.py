@@ -430,6 +430,23 @@ def test_rounding_noise_is_a_last_bit_of_each_element_or_of_the_largest_float32(
     assert (change <= precision) == is_noise
 
 
+@pytest.mark.parametrize("is_constant_rounded", [False, True])
+@pytest.mark.parametrize(
+    ("constant", "magnitude", "step"),
+    [(-1e9, 0.05, 0.1), (-1e4, 1.0, 1e-6), (-3e38, 0.0, 1e-3), (1.0, 1e-9, 1e-10), (1e9, 1e4, 1.0)],
+)
+def test_vector_that_one_site_trains_is_withheld_whatever_its_other_values(
+    monkeypatch, constant, magnitude, step, is_constant_rounded
+):
+    bias = np.array([constant, *[magnitude] * 9], "f4")
+    monkeypatch.setitem(BASE, "head.bias", bias)
+    updates = [create_update(seed) | {"head.bias": bias.copy()} for seed in range(3)]
+    updates[0]["head.bias"][1:] += step
+    if is_constant_rounded:
+        updates[0]["head.bias"][0] = np.nextafter(bias[0], np.float32(0))
+    assert SecureRound(create_study(3), updates, [100] * 3).scale.withheld_tensors == {"head.bias": "too_few_sites"}
+
+
 @pytest.mark.xfail(strict=True, reason="a lower limit would refuse consortia of very unequal sites")
 def test_matrix_that_one_site_dominates_below_the_limit_is_hidden():
     updates = [*map(create_update, range(3))]

@@ -291,16 +291,15 @@ class RingCodec:
     ) -> dict[int, NDArray[np.float64]]:
         """Add the chunk's float vectors to `measurement`, and return their dithered differences by vector index.
 
-        An unchanged run has the peak 0, so that the exposure rule can count the sites. Its dither may be clamped.
+        The peak covers only the changed elements. So the exposure rule can count the sites, and the dither of a large
+        constant does not set the vector's step. That dither may be clamped, and still rounds to the constant.
         """
         differences = {}
         for run in self._ring_layout.vector_runs[index]:
             if run.vector is not None:
                 values, base_values = _view_vector(run, chunk), _view_vector(run, base)
                 difference = vectors.subtract_with_dither(values, base_values, vectors.create_vector_noise(values))
-                measurement.vector_peaks.append(
-                    float(np.abs(difference).max()) if np.any(values != base_values) else 0.0
-                )
+                measurement.vector_peaks.append(float(np.abs(difference).max(where=values != base_values, initial=0)))
                 measurement.vector_roundings.append(vectors.measure_rounding(values, base_values))
                 differences[run.vector] = difference
         return differences

@@ -29,6 +29,8 @@ _MAX_SHRINK_ERROR = 2.0**-47
 # The dither spans just under one spacing, so that a value which no site changed keeps its bits.
 _DITHER_WIDTH = 1 - 2.0**-16
 _FLOAT32_EPSILON = 2.0**-23
+# In units of an element's precision. Noise that moves an element further also changes it at the other sites.
+_MAX_ROUNDING_RATIO = 2.0**10
 # A float takes two lanes, because the variances in one tensor can differ by a factor of 10^10.
 _HIGH_LANE_UNIT = float(MAX_WIDE_CODE + 1)
 MAX_FLOAT_CODE = MAX_WIDE_CODE * _HIGH_LANE_UNIT
@@ -67,11 +69,15 @@ def measure_rounding(values: NDArray[Any], base: NDArray[Any]) -> tuple[float, f
 
     A vector's change is rounding noise unless the first exceeds the second, each as the maximum over its runs. The
     second has at least float32's precision, because a 16-bit vector's real steps can be below its largest spacing.
+
+    No large element may hide the training of the others. So a magnitude counts as at most 1 in the second, and the
+    first is infinite if an element changes by more than `_MAX_ROUNDING_RATIO` times that precision of its own value.
     """
     epsilon, magnitudes = float(ml_dtypes.finfo(base.dtype).eps), np.abs(base.astype(np.float64))
     changes = np.abs(np.subtract(values, base, dtype=np.float64))
-    largest_change = changes.max(where=changes > epsilon * magnitudes, initial=0)
-    return float(largest_change), min(epsilon, _FLOAT32_EPSILON) * float(magnitudes.max())
+    noise_epsilon, is_beyond_precision = min(epsilon, _FLOAT32_EPSILON), changes > epsilon * magnitudes
+    changes[changes > _MAX_ROUNDING_RATIO * noise_epsilon * magnitudes] = np.inf
+    return float(changes.max(where=is_beyond_precision, initial=0)), noise_epsilon * min(float(magnitudes.max()), 1.0)
 
 
 def encode_floats(differences: NDArray[np.float64], factor: float) -> NDArray[np.int64]:
