@@ -7,7 +7,7 @@ import secrets
 import shutil
 import sqlite3
 import struct
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 
 import pytest
 from click.testing import CliRunner
@@ -282,7 +282,7 @@ def test_writer_removes_the_frames_after_the_damage(tmp_path, snapshots, offset)
     assert disk.find_log_damage()
     with closing(Database(disk)) as database:
         database.write({"name": 1})
-        assert disk.find_log_damage() is None
+        assert database_files.find_log_damage(tmp_path / DATABASE_NAME) is None
 
 
 @pytest.mark.parametrize("log_bytes", [-FRAME_BYTES, 0, None])
@@ -315,6 +315,8 @@ def test_votes_of_a_running_peer_are_no_damage(tmp_path, monkeypatch):
         return witness
 
     with closing(open_site(site, study).database) as database:
+        # The connection stands for another process's.
+        monkeypatch.setattr("swarmledger.storage.disk.exclude_connections", nullcontext)
         monkeypatch.setattr(votes, "read_last_vote", read_between_votes)
         assert read_database_error(site) is None
 

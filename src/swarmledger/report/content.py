@@ -25,7 +25,7 @@ def create_report(reader: SiteReader, round_number: int | None, min_count: int, 
         for model in reader.command_state.published_models
         if model.name not in scored_names
     )
-    folds = collect_folds(reader.site, round_number, fold_key, min_count, notes)
+    folds = collect_folds(reader, round_number, fold_key, min_count, notes)
     statistics, roc_curves = collect_statistics(reader.command_state.statistics, min_count, notes)
     learning_curves, participation = summarize_rounds(reader, model_round)
     counts = [*(cell.sample_count for cell in scores), *(site.sample_count for site in participation)]

@@ -19,9 +19,10 @@ from swarmledger.text import format_list
 
 
 def collect_folds(
-    site: Site, round_number: int | None, fold_key: str | None, min_count: int, notes: list[str]
+    reader: SiteReader, round_number: int | None, fold_key: str | None, min_count: int, notes: list[str]
 ) -> Folds | None:
     """Without `round_number`, each fold has its newest round. Append the cause of each omission to `notes`."""
+    site = reader.site
     try:
         changed_keys = _compare_sweep(site)
     except (SwarmLedgerError, OSError) as error:
@@ -46,7 +47,8 @@ def collect_folds(
     for index, fold in enumerate(folds):
         fold_site = Site(site.root_path / STUDIES_NAME / fold.study)
         try:
-            fold.round, cells, warnings = _read_fold(fold_site, round_number, min_count)
+            with contextlib.nullcontext(reader) if fold.study == own_name else SiteReader(fold_site) as fold_reader:
+                fold.round, cells, warnings = _read_fold(fold_reader, round_number, min_count)
         except SwarmLedgerError as error:
             notes.append(f"Omitted: the fold {fold.study!r}, and so every mean over the folds: {error}.")
             continue
@@ -79,16 +81,11 @@ def _compare_sweep(site: Site) -> dict[str, set[str]]:
     return changed_keys
 
 
-def _read_fold(site: Site, round_number: int | None, min_count: int) -> tuple[int, list[ScoreCell], list[str]]:
-    with SiteReader(site) as reader:
-        round_number = select_round(reader, round_number)
-        _, curves = collect_statistics(reader.command_state.statistics, min_count, [])
-        cells = [ScoreCell(curve.name, "histogram", "auc", "pooled", value=curve.auc) for curve in curves]
-        return (
-            round_number,
-            collect_score_cells(reader, round_number) + cells,
-            list_model_warnings(reader, round_number),
-        )
+def _read_fold(reader: SiteReader, round_number: int | None, min_count: int) -> tuple[int, list[ScoreCell], list[str]]:
+    round_number = select_round(reader, round_number)
+    _, curves = collect_statistics(reader.command_state.statistics, min_count, [])
+    cells = [ScoreCell(curve.name, "histogram", "auc", "pooled", value=curve.auc) for curve in curves]
+    return round_number, collect_score_cells(reader, round_number) + cells, list_model_warnings(reader, round_number)
 
 
 def list_model_warnings(reader: SiteReader, round_number: int) -> list[str]:

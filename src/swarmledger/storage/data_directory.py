@@ -142,6 +142,23 @@ def open_data_directory(
         stored.distrust_cause = DistrustCause.CORRUPT
     if is_restored:
         stored.distrust_cause = DistrustCause.RESTORED
+    try:
+        _record_start(disk, stored, key, create_token, is_offline=is_offline, has_damaged_log=has_damaged_log)
+    except BaseException:
+        stored.database.close()
+        raise
+    return stored
+
+
+def _record_start(
+    disk: Disk,
+    stored: StoredState,
+    key: Key,
+    create_token: Callable[[int], bytes],
+    *,
+    is_offline: bool,
+    has_damaged_log: bool,
+) -> None:
     state = stored.history.state
     stored.distrust_cause, witness_tokens = check_vote_witness(
         disk, stored.database, hash_value((state.study_id, key)).hex(), stored.distrust_cause, create_token
@@ -171,7 +188,6 @@ def open_data_directory(
         disk.set_other_members_flag()
     else:
         disk.clear_other_members_flag()
-    return stored
 
 
 def has_other_members(state: StudyState, key: Key) -> bool:
@@ -211,7 +227,14 @@ def _read_or_discard_state(disk: Disk, genesis: Genesis, key: Key) -> StoredStat
         if not _wait_until_readable(disk):
             break
     disk.discard_database()
-    stored = _read_state(disk, genesis, key)
+    try:
+        stored = _read_state(disk, genesis, key)
+    except CorruptDatabaseError as error:
+        # A restart would only set another empty database aside.
+        raise SwarmLedgerError(
+            f"a new database fails too, so the disk or SQLite is at fault ({error}); the previous one is kept under a "
+            "name that starts with `corrupt-` in the data directory"
+        ) from error
     stored.distrust_cause = DistrustCause.CORRUPT
     return stored
 

@@ -33,9 +33,10 @@ _TABLE_STATEMENTS = (
 # No checksum covers the header. So from format 4 on, the application ID is this value plus the format version.
 APPLICATION_ID_BASE = 0x53574C00
 _VERSION_QUERY = (
-    "SELECT user_version, application_id, (SELECT count(*) FROM sqlite_schema) "
+    "SELECT user_version, application_id, (SELECT count(*) FROM sqlite_master) "
     "FROM pragma_user_version, pragma_application_id"
 )
+_SCHEMA_QUERY = "SELECT sql FROM sqlite_master WHERE sql IS NOT NULL"
 
 ValueT = TypeVar("ValueT")
 
@@ -64,8 +65,9 @@ class Database:
         """Until the first `refill_reserve`, which ends a peer's start."""
         self._has_own_reserve = False
         self._row_tables = ["main.named_values"]
-        with self._detect_corruption(), contextlib.ExitStack() as rollback:
+        with self._detect_corruption(None):
             self._connection = retry_with_reserve(self._disk, disk.connect_database)
+        with contextlib.ExitStack() as rollback, self._detect_corruption(self._connection):
             rollback.callback(self._connection.close)
             if may_be_truncated:
                 self._connection.execute("PRAGMA writable_schema = ON")
@@ -101,7 +103,7 @@ class Database:
         """Read every page. A damaged page header or schema can hide entries, which no checksum or read shows."""
         if self._has_invalid_version:
             raise CorruptDatabaseError("the format version in its header is damaged")
-        statements = {row[0] for row in self._query("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL")}
+        statements = {row[0] for row in self._query(_SCHEMA_QUERY)}
         if self._has_schema and not statements.issuperset(_TABLE_STATEMENTS):
             raise CorruptDatabaseError("the definition of a table is damaged")
         result = self._query("PRAGMA integrity_check(1)")
@@ -112,7 +114,7 @@ class Database:
         """Read every page and verify every checksum and the index of the names, in constant memory."""
         self.check_pages()
         statement = "SELECT 'entry ' || round, content FROM entries UNION ALL SELECT name, content FROM named_values"
-        with self._lock, self._detect_corruption():
+        with self._lock, self._detect_corruption(self._connection):
             for subject, content in self._connection.execute(statement) if self._has_schema else ():
                 self._check_content(content, subject)
 
@@ -203,7 +205,7 @@ class Database:
                 connection.executemany("INSERT OR REPLACE INTO named_values VALUES (?, ?)", value_rows)
                 connection.executemany("DELETE FROM named_values WHERE name = ?", deleted_names)
 
-        with self._lock, self._detect_corruption():
+        with self._lock, self._detect_corruption(self._connection):
             retry_with_reserve(self._disk, run_transaction, is_starting=self._is_starting)
             self._version = max(self._version, version)
             # The first read after a commit writes a mark into the log's mapped index, which blocks on a frozen volume.
@@ -262,7 +264,7 @@ class Database:
         bounds = {"first": first_name, "last": last_name}
         contents: list[object] = []
         for condition in ("> :last ORDER BY entry.name", "<= :last ORDER BY entry.name DESC"):
-            with reader.lock, self._detect_corruption():
+            with reader.lock, self._detect_corruption(reader.connection):
                 cursor = reader.connection.execute(f"SELECT {columns} {source} {condition}", bounds)
                 with contextlib.closing(cursor):
                     for indexed_name, name, content in cursor:
@@ -278,19 +280,20 @@ class Database:
     def _query(self, statement: str, *parameters: object) -> list[tuple[object, ...]]:
         if not self._has_schema:
             return []
-        with self._lock, self._detect_corruption():
+        with self._lock, self._detect_corruption(self._connection):
             return self._connection.execute(statement, parameters).fetchall()
 
     @contextlib.contextmanager
-    def _detect_corruption(self) -> Iterator[None]:
+    def _detect_corruption(self, connection: sqlite3.Connection | None) -> Iterator[None]:
         try:
             yield
         except sqlite3.DatabaseError as error:
-            # SQLITE_ERROR from these fixed statements means that the stored schema is damaged.
-            codes = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
             # Python raises an OperationalError without a code for a blob that damage has turned into invalid text.
             default_code = sqlite3.SQLITE_CORRUPT if isinstance(error, sqlite3.OperationalError) else 0
-            if getattr(error, "sqlite_errorcode", default_code) & 0xFF in codes:
+            code = getattr(error, "sqlite_errorcode", default_code) & 0xFF
+            # SQLITE_ERROR also results from a statement that this build of SQLite does not support.
+            is_schema_damaged = code == sqlite3.SQLITE_ERROR and not (connection and _is_schema_intact(connection))
+            if is_schema_damaged or code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
                 raise CorruptDatabaseError(error) from error
             raise
         except UnicodeDecodeError as error:
@@ -305,6 +308,16 @@ class Database:
 
     def _decode_content(self, content: object, value_type: type[ValueT], subject: str) -> ValueT:
         return msgspec.msgpack.decode(self._check_content(content, subject), type=value_type)
+
+
+def _is_schema_intact(connection: sqlite3.Connection) -> bool:
+    """A new database has neither a schema nor a version."""
+    try:
+        statements = {row[0] for row in connection.execute(_SCHEMA_QUERY).fetchall()}
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+    except (sqlite3.DatabaseError, UnicodeDecodeError):
+        return False
+    return statements.issuperset(_TABLE_STATEMENTS) or not (statements or version)
 
 
 def _list_version_statements(version: int) -> list[str]:

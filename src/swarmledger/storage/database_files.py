@@ -1,7 +1,6 @@
 """Finds the damage to SQLite's files that SQLite does not report, by reading them without a connection.
 
-Closing a descriptor of the database or of the log's index releases this process's POSIX locks on that file. So no
-connection of this process may be open. Another process may be writing.
+The caller must exclude this process's connections (`database_users.py`). Another process may be writing.
 
 The write-ahead log is a header and a sequence of frames. Each frame has one page, the two salts of the log's
 generation, and a checksum that continues the previous frame's. SQLite ignores the log from its first invalid frame on.

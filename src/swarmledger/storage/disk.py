@@ -7,7 +7,7 @@ removal is durable after `Disk.sync_directory`.
 import contextlib
 import ctypes
 import errno
-import functools
+import itertools
 import math
 import mmap
 import os
@@ -17,6 +17,7 @@ import weakref
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
+from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import SECRET_MODE, sync_directory, sync_files
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.copy_on_write import allocate_separate_extents, create_without_copy_on_write, reset_log_index
@@ -27,12 +28,15 @@ from swarmledger.storage.database_files import (
     find_log_damage,
     read_index_header,
 )
+from swarmledger.storage.database_users import exclude_connections, open_connection
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
 from swarmledger.storage.marker import VolatileMarker
 from swarmledger.storage.vote_witness import WitnessDirectory
 
 DATABASE_NAME = "ledger.sqlite3"
+# That release added `readonly_shm` for a log without a writer.
+_MIN_SQLITE_VERSION = 3, 22
 _LOG_DAMAGE_FLAG_NAME = "damaged-log"
 _OTHER_MEMBERS_FLAG_NAME = "other-members"
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -152,7 +156,7 @@ class Disk(Protocol):
 
     def clear_other_members_flag(self) -> None: ...
     def discard_database(self) -> None:
-        """Move a corrupt database aside, so that `connect_database` starts an empty one."""
+        """Move a corrupt database to an unused name, so that `connect_database` starts an empty one."""
 
 
 def is_disk_full(error: BaseException) -> bool:
@@ -227,6 +231,7 @@ class LocalDisk:
         self.vote_witness = WitnessDirectory(vote_witness_path) if vote_witness_path else None
         self._local_peer_count = local_peer_count
         self._root = root.absolute()
+        self._database_path = self._root / DATABASE_NAME
         self._read_only = read_only
         self._device_number = 0
         self._log_damage: LogDamage | None = None
@@ -283,15 +288,15 @@ class LocalDisk:
         sync_directory(self._root / directory)
 
     def sync_stored_files(self) -> None:
-        # Closing a descriptor of the database would release the POSIX locks of an open connection.
-        sync_files(self._root / name for name in (DATABASE_NAME, f"{DATABASE_NAME}-wal"))
+        with exclude_connections(self._database_path):
+            sync_files(self._root / name for name in (DATABASE_NAME, f"{DATABASE_NAME}-wal"))
         for directory in (self._root / "models", self._root / "masked"):
             sync_files([*directory.iterdir(), directory])
 
     def read_identities(self) -> list[bytes]:
         if not self._read_only:
             self._create_stamps()
-        return [compute_identity(self._root / DATABASE_NAME, name) for name in STAMP_NAMES]
+        return [compute_identity(self._database_path, name) for name in STAMP_NAMES]
 
     def renew_identity(self, index: int) -> None:
         (self._root / STAMP_NAMES[index]).touch(SECRET_MODE)
@@ -344,11 +349,13 @@ class LocalDisk:
             return 0
 
     def find_header_damage(self) -> str | None:
-        return find_header_damage(self._root / DATABASE_NAME)
+        with exclude_connections(self._database_path):
+            return find_header_damage(self._database_path)
 
     def find_log_damage(self, *, is_original: bool = False) -> str | None:
-        self._log_damage = find_log_damage(self._root / DATABASE_NAME, is_original)
-        self._is_index_unreadable = read_index_header(self._root / DATABASE_NAME) is None
+        with exclude_connections(self._database_path):
+            self._log_damage = find_log_damage(self._database_path, is_original)
+            self._is_index_unreadable = read_index_header(self._database_path) is None
         if self._log_damage is not None:
             return self._log_damage.describe_damage()
         # A reader reports a directory that it cannot access when it connects.
@@ -366,10 +373,14 @@ class LocalDisk:
         self.sync_directory(".")
 
     def reset_log_index(self) -> None:
-        reset_log_index(self._root / f"{DATABASE_NAME}-shm")
+        with exclude_connections(self._database_path):
+            reset_log_index(self._root / f"{DATABASE_NAME}-shm")
 
     def connect_database(self) -> sqlite3.Connection:
-        path = self._root / DATABASE_NAME
+        if sqlite3.sqlite_version_info < _MIN_SQLITE_VERSION:
+            min_version = ".".join(map(str, _MIN_SQLITE_VERSION))
+            raise SwarmLedgerError(f"this Python uses SQLite {sqlite3.sqlite_version}; install {min_version} or later")
+        path = self._database_path
         _check_log_index_space(self._root)
         if self._read_only:
             has_damaged_frame = bool(self._log_damage and self._log_damage.frame_number)
@@ -382,7 +393,7 @@ class LocalDisk:
         # this process's POSIX locks on it.
         path.touch(SECRET_MODE)
         create_without_copy_on_write(Path(f"{path}-shm"))
-        connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False, timeout=30)
+        connection = open_connection(path, check_same_thread=False)
         with contextlib.ExitStack() as stack:
             stack.callback(connection.close)
             # In WAL mode, only synchronous=FULL syncs the log at each commit.
@@ -402,7 +413,8 @@ class LocalDisk:
             raise PermissionError(errno.EPERM, "the database is not writable", str(path))
 
     def check_database_readable(self) -> None:
-        check_files_readable(self._root / DATABASE_NAME)
+        with exclude_connections(self._database_path):
+            check_files_readable(self._database_path)
 
     def has_other_members_flag(self) -> bool:
         return (self._root / _OTHER_MEMBERS_FLAG_NAME).exists()
@@ -419,9 +431,12 @@ class LocalDisk:
     def discard_database(self) -> None:
         # A crash must not leave the database without its log, because it may then be intact, but lack votes.
         # SQLite deletes a log that remains beside a new database.
-        for suffix in ("", "-wal", "-shm"):
+        suffixes, names = ("", "-wal", "-shm"), self.list_files(".")
+        candidates = (f"corrupt-{f'{number}-' * (number > 1)}{DATABASE_NAME}" for number in itertools.count(1))
+        new_name = next(name for name in candidates if all(name + suffix not in names for suffix in suffixes))
+        for suffix in suffixes:
             with contextlib.suppress(FileNotFoundError):
-                self.rename_file(DATABASE_NAME + suffix, f"corrupt-{DATABASE_NAME}{suffix}")
+                self.rename_file(DATABASE_NAME + suffix, new_name + suffix)
             self.sync_directory(".")
 
 
@@ -454,15 +469,14 @@ def _connect_read_only(path: Path, *, keeps_index: bool) -> sqlite3.Connection:
 
     The first connection also rebuilds an existing index. `keeps_index` prevents that, because it may prove damage.
     """
-    connect = functools.partial(sqlite3.connect, uri=True, isolation_level=None, timeout=30)
     if not path.exists():
-        return connect("file::memory:")
-    uri, has_log = f"{path.as_uri()}?mode=ro", Path(f"{path}-wal").exists()
+        return sqlite3.connect(":memory:", isolation_level=None)
+    has_log = Path(f"{path}-wal").exists()
     has_index = has_log and Path(f"{path}-shm").exists()
     if os.access(path.parent, os.W_OK) or has_index:
         # The peer reuses the index that this connection leaves.
         create_without_copy_on_write(Path(f"{path}-shm"))
-        return connect(f"{uri}&readonly_shm={int(keeps_index and has_index)}")
-    connection = connect(f"{uri}&vfs=unix-none&immutable={int(not has_log)}")
+        return open_connection(path, f"mode=ro&readonly_shm={int(keeps_index and has_index)}")
+    connection = open_connection(path, f"mode=ro&vfs=unix-none&immutable={int(not has_log)}")
     connection.execute("PRAGMA locking_mode=EXCLUSIVE")
     return connection
