@@ -40,8 +40,8 @@ def peer(site_path):
     ports.release()
 
 
-def test_site_verifies(site_path):
-    report = run_json_command("verify", site_path)
+def test_site_verifies(peer):
+    report = run_json_command("verify", peer.path)
     assert {field: report[field] for field in EXPECTED_REPORT} == EXPECTED_REPORT
 
 

@@ -16,6 +16,7 @@ from swarmledger.api.process_tuning import start_periodic_collection
 from swarmledger.api.server import RouteOverrides
 from swarmledger.api.supervisor import StudySupervisor
 from swarmledger.errors import RestartRequiredError, SwarmLedgerError
+from swarmledger.site.backups import record_site_path
 from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site
 from swarmledger.site.studies import list_study_paths, mark_restored
@@ -76,6 +77,7 @@ async def _run_once(site: Site, is_restored: bool, local_peer_count: int) -> Non
     async with contextlib.AsyncExitStack() as stack:
         endpoint = stack.enter_context(host.api_listener.open_endpoint(site))
         root = await stack.enter_async_context(host.run_peer(site, is_restored=is_restored))
+        await asyncio.to_thread(record_site_path, site)
         await stack.enter_context(contextlib.closing(host.dispatcher)).start()
         is_consortium, coroutine_functions = root.peer.history.genesis.is_consortium, []
         application = host.create_application(root, endpoint, consortium.ROUTES if is_consortium else RouteOverrides())

@@ -24,6 +24,7 @@ from swarmledger.ledger.commands.studies import iterate_studies
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.site.audit import create_bundle, find_model_round, read_bundle, verify_bundle
+from swarmledger.site.backups import find_restore_problems
 from swarmledger.site.bundle_file import write_bundle
 from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.site.founding import check_study_id
@@ -201,7 +202,7 @@ def _verify_directory(site: Site, study_id: str | None) -> dict[str, Any]:
             problems.append(str(error))
         report = verify_stored_models(reader)
         file_errors, missing_file_hashes = verify_shared_files(reader)
-    problems += [*report.errors.values(), *file_errors]
+    problems += [*report.errors.values(), *file_errors, *find_restore_problems(site, reader.stored_key)]
     if not (report.valid_hashes or report.errors or (site.path / DELETED_NAME).exists()):
         problems.append(f"{site.data_path} holds no model; `swarmledger run` downloads them from the other members")
     stored_rounds = reader.list_retained_rounds([*report.valid_hashes, *report.errors])

@@ -18,7 +18,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.segment import Fork
 from swarmledger.ledger.signing import Key
-from swarmledger.ledger.state import apply_decision
+from swarmledger.ledger.state import StudyState, apply_decision
 from swarmledger.ledger.views import describe_entry, describe_genesis
 from swarmledger.site.directory import Site
 from swarmledger.storage.data_directory import (
@@ -30,6 +30,7 @@ from swarmledger.storage.data_directory import (
     check_directory_markers,
     check_study,
     is_copy_without_last_vote,
+    read_stored_key,
 )
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.decisions import read_decisions
@@ -55,6 +56,8 @@ class SiteReader:
         self.models = ModelFiles(self.disk, create_layout(self.genesis))
         self.history = History(self.genesis)
         self.voter = None
+        self.stored_key: Key | None = None
+        """That of the site that wrote the database."""
         self.is_current = False
         """Whether the volatile marker shows that the directory holds all of its votes."""
         self.is_rolled_back = False
@@ -75,12 +78,13 @@ class SiteReader:
         self.replicated_removal_round = 0
         self.database_error: str | None = None
         self._database: Database | None = None
-        self._open_command_state = CommandState()
+        self._open_state = self.history.state
         try:
             is_original = is_original_directory(self.disk)
             file_damage = self.disk.find_header_damage() or self.disk.find_log_damage(is_original=is_original)
             self._database = Database(self.disk, read_only=True)
             check_study(self._database, self.genesis)
+            self.stored_key = read_stored_key(self._database)
             self.fork = self._database.read_value(FORK_NAME, Fork)
             self._database.check_index_size()
             # The vote is read before the entries, so a vote that a running peer replaces meanwhile is in `history`.
@@ -125,7 +129,7 @@ class SiteReader:
         self.pending_evaluations = list({item.signature: item for item in evaluations}.values())
         records = database.read_values(APPROVALS_PREFIX, SignedApprovals) if state.needs_import else []
         self.addresses = {record.signer: record.address for record in records} | dict(state.command_state.addresses)
-        self.studies, self._open_command_state = state.command_state.studies, state.command_state
+        self.studies, self._open_state = state.command_state.studies, state
 
     def __enter__(self) -> Self:
         return self
@@ -139,9 +143,13 @@ class SiteReader:
         return self.history.state.round
 
     @property
-    def command_state(self) -> CommandState:
+    def open_state(self) -> StudyState:
         """That after `decisions`."""
-        return self._open_command_state if self.decisions else self.history.state.command_state
+        return self._open_state if self.decisions else self.history.state
+
+    @property
+    def command_state(self) -> CommandState:
+        return self.open_state.command_state
 
     @property
     def is_empty(self) -> bool:

@@ -1,0 +1,51 @@
+"""`verify` passes only a backup from which the site can be restored."""
+
+import shutil
+
+import pytest
+
+from harness.processes import run_command
+from tests.consortium.test_founding import get_error
+
+pytestmark = pytest.mark.slow
+
+
+def finish_study(consortium):
+    study = consortium.create_study("study", max_rounds=1)
+    study.start_trainers()
+    for peer in study.peers:
+        peer.wait_for_state("finished")
+    study.stop_trainers()
+    return study
+
+
+def test_backup_with_a_link_into_the_running_site_fails(create_consortium, tmp_path):
+    consortium = create_consortium(2)
+    finish_study(consortium)
+    site = consortium[0]
+    site.stop()
+    for index, name in enumerate(("studies/study/data", "studies/study", "studies", "data", "identity.key")):
+        (site.path / name).rename(target_path := tmp_path / f"other-disk-{index}")
+        (site.path / name).symlink_to(target_path)
+        run_command("verify", site.path)
+        linked_path = shutil.copytree(site.path, tmp_path / f"linked-{index}", symlinks=True)
+        assert f"{linked_path / name} is a link to {target_path}" in get_error("verify", linked_path)
+        run_command("verify", shutil.copytree(site.path, tmp_path / f"complete-{index}"))
+    run_command("verify", site.path.rename(tmp_path / "renamed"))
+
+
+def test_backup_without_a_file_that_the_peer_needs_fails(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    cluster.wait_for_round(0)
+    cluster[0].wait_for_state("ready")
+    cluster[0].stop()
+    backup_path = shutil.copytree(cluster[0].path, tmp_path / "backup")
+    for name in ("identity.key", "api.token", "read.token"):
+        run_command("verify", backup_path)
+        (backup_path / name).write_bytes(b"")
+        assert name in get_error("verify", backup_path)
+        (backup_path / name).unlink()
+        assert name in get_error("verify", backup_path)
+        shutil.copy2(cluster[0].path / name, backup_path)
+    shutil.copy2(cluster[1].path / "identity.key", backup_path)
+    assert "belongs to" in get_error("verify", backup_path)
