@@ -270,7 +270,7 @@ def patch_site_files(loop: VirtualLoop, machines: Sequence[Machine], seed: int) 
         mock.patch.object(module, "LocalDisk", open_disk).start()
     replacements: dict[str, Any] = {"has_database": has_database, "write_file": write_study_file}
     mock.patch.multiple(studies, LocalDisk=open_disk, remove_markers=remove_disk, **replacements).start()
-    mock.patch.multiple(study_runner, StudyDisk=open_disk, **replacements).start()
+    mock.patch.multiple(study_runner, StudyDisk=open_disk, write_file=write_study_file).start()
     mock.patch.multiple(Site, lock=lambda _: contextlib.nullcontext(), sync_files=lambda _: None).start()
     mock.patch.object(secrets, "token_bytes", generator.randbytes).start()
     mock.patch.object(os, "fsync", lambda _: None).start()

@@ -1,5 +1,6 @@
 """From the first key to running studies, on real peer processes."""
 
+import fcntl
 import shutil
 import threading
 
@@ -258,6 +259,20 @@ def test_secure_studies_with_one_initial_model_take_their_first_sums_from_the_sa
     subset = "--members", "site-0000,site-0001,site-0002"
     assert "the same sites" in get_error(*consortium.list_creation_arguments("subset", *subset, **settings))
     assert consortium.create_study("again", **settings)[0].get_status()["min_updates"] == 4
+
+
+def test_plain_study_follows_the_first_sum_of_a_secure_one_without_releasing_its_locks(create_consortium):
+    consortium, subset = create_consortium(4), ("--members", "site-0000,site-0001,site-0002")
+    secure = consortium.create_study("secure", secure_aggregation=True, min_ready_trainers=4, min_updates=4)
+    assert "no merge yet" in get_error(*consortium.list_creation_arguments("plain"))
+    secure.start_trainers()
+    secure.wait_for_round(1)
+    assert "the same sites" in get_error(*consortium.list_creation_arguments("subset", *subset))
+    assert consortium.create_study("plain")[0].get_status()["min_updates"] == 4
+    for peer in secure.peers:
+        # Another process's exclusive lock conflicts with any lock of the peer.
+        with (peer.data_path / "ledger.sqlite3").open("r+b") as file, pytest.raises(BlockingIOError):
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_cluster_approve_covers_the_proposals_of_each_study(create_consortium):

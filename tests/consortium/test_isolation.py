@@ -148,9 +148,11 @@ def test_finished_study_is_suspended_resumes_on_demand_and_can_be_deleted(create
     study.stop_trainers()
     wait_for_suspension(study)
     consortium[0].stop()
+    start_count = consortium[2].log_path.read_text().count("[study] started")
     consortium.start(consortium[:1])
+    wait_until(lambda: "[study] suspended" in consortium[0].log_path.read_text().rpartition("stopped")[2])
     assert consortium.get_states(consortium[0]) == {"study": "finished"}
-    assert "[study]" not in consortium[0].log_path.read_text().rpartition("stopped")[2]
+    assert consortium[2].log_path.read_text().count("[study] started") == start_count > 0
 
     # A score needs a majority, and so does a new disk. The other members resume for both.
     consortium[2].stop()

@@ -190,9 +190,13 @@ async def get_status(request: web.Request) -> web.Response:
 
 
 async def check_status(request: web.Request) -> web.Response:
-    """It checks the consortium's own ledger. The command then checks each of `studies`."""
+    """It checks the consortium's own ledger. The command then checks each of `studies`.
+
+    Monitoring resumes no finished study, so it gets their last warnings here.
+    """
     supervisor, status = request.app[SUPERVISOR], _decode_response(await status_check.check_status(request))
-    warnings = status["warnings"] + [alert.message for alert in supervisor.find_site_warnings()]
+    alerts = [] if "max_age_seconds" in request.query else await supervisor.check_ended_studies()
+    warnings = status["warnings"] + [alert.message for alert in supervisor.find_site_warnings() + alerts]
     return create_json_response(status | {"warnings": warnings, "studies": supervisor.describe_studies()})
 
 

@@ -1,5 +1,6 @@
 """GET /metrics of a consortium's site: the consortium's own samples, and each study's with the label `study`."""
 
+import collections
 from collections.abc import Iterator
 
 from aiohttp import web
@@ -15,7 +16,7 @@ from swarmledger.peer.view import create_view
 
 
 class _SiteCollector(Collector):
-    """A scrape resumes no suspended study, which therefore has only the samples `swarmledger_study_*`."""
+    """A scrape resumes no suspended study, which has only `swarmledger_study_*` and its last warnings."""
 
     def __init__(self, supervisor: StudySupervisor) -> None:
         self._supervisor = supervisor
@@ -28,6 +29,11 @@ class _SiteCollector(Collector):
                 for family in _collect_peer(runner.peer, []):
                     samples = [item._replace(labels={**item.labels, "study": name}) for item in family.samples]
                     families[family.name].samples += samples
+            else:
+                for code, count in collections.Counter(alert.code for alert in runner.find_warnings()).items():
+                    families["swarmledger_warnings"].add_sample(
+                        "swarmledger_warnings", {"code": code, "study": name}, count
+                    )
         yield from families.values()
         states = GaugeMetricFamily(
             "swarmledger_study_state", "1 for a study's current state.", labels=["study", "state"]

@@ -1,8 +1,8 @@
 """Runs one study of a consortium, and restarts it after any error, which therefore stops no other study.
 
-A study that has nothing left to do is *suspended*: its peer is stopped, and a file has its last status. A request
-with its token resumes it, and so does a member's hello, or its `ResumeRequest` if this site cannot be dialed. A peer
-that another member has resumed is *passive*. It resumes nobody, so the members cannot keep each other running.
+A study whose running peer has nothing left to do is *suspended*: the peer is stopped, and a file has its last status
+for display. A request with its token resumes it, and so do a member's hello or `ResumeRequest`, and `study_checks.py`.
+A peer that this site does not need is *passive*. It resumes nobody, so the members cannot keep each other running.
 An evaluator needs a majority, so its hello resumes the study, and its heartbeats count as requests.
 """
 
@@ -11,6 +11,7 @@ import contextlib
 import functools
 import logging
 import math
+from collections.abc import AsyncIterator
 
 import msgspec
 from aiohttp import web
@@ -24,6 +25,7 @@ from swarmledger.api.warnings import find_warnings
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.consortium.budget import Reservation, SiteBudget, StudyDisk, StudyUsage, estimate_reservation
 from swarmledger.consortium.consent import get_catalog, submit_operation
+from swarmledger.consortium.first_sums import FirstSum, describe_first_sum, read_first_sum
 from swarmledger.consortium.membership import MemberReconciler
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import encode_json, sync_directory, write_file
@@ -33,12 +35,12 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_own_records
 from swarmledger.peer.view import create_view, get_peer_state
-from swarmledger.protocol.model_copy_count import decode_missing_rounds
+from swarmledger.protocol.model_copy_count import CopyId, decode_missing_rounds
 from swarmledger.protocol.requests import ResumeRequest
 from swarmledger.runtime.tasks import Signal
 from swarmledger.site.directory import DELETED_NAME, RESTORED_NAME, SUSPENSION_NAME, Site
 from swarmledger.site.model_file import ModelFile
-from swarmledger.site.studies import delete_models, has_database
+from swarmledger.site.studies import delete_models
 from swarmledger.storage.models import ModelFiles, create_layout, get_model_name
 
 logger = logging.getLogger(__name__)
@@ -46,6 +48,7 @@ logger = logging.getLogger(__name__)
 IDLE_SECONDS = 30.0
 """A finished study is suspended after this long without a request."""
 _POLL_SECONDS = 1.0
+_START_POLL_SECONDS = 0.1
 _START_TIMEOUT_SECONDS = 20.0
 _RESTART_DELAY_RANGE_SECONDS = 1.0, 60.0
 _MAX_SEED_COUNT = 8
@@ -60,6 +63,7 @@ class StudySummary(msgspec.Struct):
     decision_count: int = 0
     scores: dict[str, list[tuple[int, float]]] = {}
     evaluator_keys: list[bytes] = []
+    warnings: list[Alert] = []
 
 
 class StudyRunner:
@@ -72,12 +76,19 @@ class StudyRunner:
         self._is_suspended = self._summary.study_id is not None
         self._is_founded = site.genesis_path.exists()
         self._is_deleted = (site.path / DELETED_NAME).exists()
+        self.is_checked = self._is_deleted or not self._is_suspended
+        """False while the summary is from before this process's start."""
+        self.scrub_seconds = 0.0
+        """How long a running peer's scrub takes for the copies that the last one here has read."""
+        self._is_scrub_due = self._is_check = False
+        self._database_lock = asyncio.Lock()
         self._error: str | None = None
         self._reconciler: MemberReconciler | None = None
         self._active_at = self._resumed_at = -math.inf
         """When this site, and when another one, last needed the peer."""
         self._members_due_at = -math.inf
         """Until then, a request that needs the other members waits for them to resume."""
+        self._broadcast_at = -math.inf
         self._model_source: StudyRunner | None = None
         self._scored_position = 0, -1
         self._changed = Signal()
@@ -88,6 +99,10 @@ class StudyRunner:
     @property
     def has_failed(self) -> bool:
         return self._error is not None
+
+    @property
+    def is_suspended(self) -> bool:
+        return self._is_suspended and not self._is_deleted
 
     async def stop(self) -> None:
         with self._stack:
@@ -125,6 +140,28 @@ class StudyRunner:
         self._resumed_at, self._is_suspended = self._root.now, False
         self._changed.notify()
 
+    def resume_passively(self, *, is_scrub_due: bool = False) -> None:
+        """Run the peer until it has no work. It resumes the other members only if it needs them."""
+        self._is_check, self._is_suspended = self._is_suspended, False
+        self._is_scrub_due |= is_scrub_due
+        self._changed.notify()
+
+    async def wait_for_suspension(self, timeout_seconds: float) -> None:
+        await self._changed.wait_until(lambda: self._is_suspended or self._is_deleted, timeout_seconds)
+
+    async def read_first_sum(self) -> FirstSum:
+        """Only one of the peer and a reader may have the database open."""
+        try:
+            async with asyncio.timeout(_START_TIMEOUT_SECONDS):
+                await self._changed.wait_until(lambda: self.peer or not self._database_lock.locked())
+                if self.peer is not None:
+                    return describe_first_sum(self.peer.history, self.peer.history.state)
+                async with self._lock_database():
+                    return await asyncio.to_thread(read_first_sum, self.site.path)
+        except TimeoutError:
+            message = f"the study {self.name!r} has the same initial model, and its disk does not respond"
+            raise RequestError("recovering", message) from None
+
     def get_summary(self) -> StudySummary:
         summary = self._get_own_summary()
         is_too_late = summary.state == "learner" and self._has_finished_without_site()
@@ -146,11 +183,12 @@ class StudyRunner:
         return msgspec.structs.replace(summary, state="recovering") if is_starting else summary
 
     def find_warnings(self) -> list[Alert]:
-        if self.peer is None:
-            return (
-                [Alert("study_failed", f"it has stopped and will be restarted: {self._error}")] if self._error else []
-            )
-        alerts = [] if self.peer.links.is_passive else find_warnings(create_view(self.peer))
+        """A passive peer may not hear the members, so it has the warnings of its last suspension."""
+        if self._error:
+            return [Alert("study_failed", f"it has stopped and will be restarted: {self._error}")]
+        alerts = [] if self._is_deleted else list(self._summary.warnings)
+        if self.peer is not None and not self.peer.links.is_passive:
+            alerts = find_warnings(create_view(self.peer))
         if self._reconciler and (delay := self._reconciler.describe_delay()):
             alerts.append(Alert("proposal_waiting", delay))
         return alerts
@@ -188,6 +226,14 @@ class StudyRunner:
         keys = self._root.replica.detector.online.keys() & set(peer.get_neighbors())
         return peer.replica.quorum.has_caught_up and keys <= peer.replica.detector.online.keys()
 
+    @contextlib.asynccontextmanager
+    async def _lock_database(self) -> AsyncIterator[None]:
+        try:
+            async with self._database_lock:
+                yield
+        finally:
+            self._changed.notify()
+
     async def _run_with_restarts(self) -> None:
         STUDY_NAME.set(self.name)
         min_delay_seconds, max_delay_seconds = _RESTART_DELAY_RANGE_SECONDS
@@ -196,18 +242,20 @@ class StudyRunner:
             await self._changed.wait_until(lambda: self._is_deleted or (self._is_founded and not self._is_suspended))
             started_at = self._root.now
             try:
-                if self._is_deleted:
-                    await asyncio.to_thread(self._delete_models)
-                    return
-                with contextlib.ExitStack() as stack:
-                    await asyncio.to_thread(stack.enter_context, self.site.lock())
-                    await self._run_peer()
+                async with self._lock_database():
+                    if self._is_deleted:
+                        self.is_checked = True
+                        await asyncio.to_thread(self._delete_models)
+                        return
+                    with contextlib.ExitStack() as stack:
+                        await asyncio.to_thread(stack.enter_context, self.site.lock())
+                        await self._run_peer()
             except Exception as error:
                 if self._root.now > started_at + max_delay_seconds:
                     delay_seconds = min_delay_seconds
                 is_expected = isinstance(error, SwarmLedgerError | OSError)
                 logger.error("%s; restarting the study in %g s", error, delay_seconds, exc_info=not is_expected)
-                self._error, self._is_suspended = str(error) or type(error).__name__, False
+                self._error, self._is_suspended, self.is_checked = str(error) or type(error).__name__, False, True
                 self._changed.notify()
                 await asyncio.sleep(delay_seconds)
                 delay_seconds = min(2 * delay_seconds, max_delay_seconds)
@@ -221,7 +269,7 @@ class StudyRunner:
             peer = hosted.peer
             if is_restored:
                 await asyncio.to_thread(self._remove_file, RESTORED_NAME)
-            if self._resumed_at == -math.inf or is_restored:
+            if (self._resumed_at == -math.inf and not self._is_check) or _needs_members(peer):
                 self._active_at = root.now
             peer.links.is_passive = self._active_at < root.now - IDLE_SECONDS and peer.history.state.is_finished
             reconciler = MemberReconciler(root, peer, self.find_study)
@@ -233,7 +281,9 @@ class StudyRunner:
                 logger.info("started at round %d", peer.history.state.round)
                 try:
                     is_deleted = self._changed.wait_until(lambda: self._is_deleted)
-                    await hosted.run_until_failure(reconciler.run(), self._wait_until_idle(peer), is_deleted)
+                    await hosted.run_until_failure(
+                        reconciler.run(), self._scrub_copies(peer), self._wait_until_idle(peer), is_deleted
+                    )
                 finally:
                     self._summary.committed_round = peer.history.state.round
                     self.peer = self._reconciler = None
@@ -293,9 +343,18 @@ class StudyRunner:
         keys.sort(key=lambda key: key not in root.replica.detector.online)
         return list(filter(None, map(root.pending.get_address, keys)))[:_MAX_SEED_COUNT]
 
+    async def _scrub_copies(self, peer: Peer) -> None:
+        while True:
+            await self._changed.wait_until(lambda: self._is_scrub_due)
+            copy_ids: set[CopyId] = {*peer.history.retained.model_hashes, *peer.data.files.index.retained_ids}
+            self.scrub_seconds, started_at = len(copy_ids) * peer.maintenance.scrub_seconds, peer.now
+            while (await peer.copy_survey.verifier.confirm_copies(copy_ids, peer.now - started_at))[1]:
+                pass
+            self._is_scrub_due = False
+
     async def _wait_until_idle(self, peer: Peer) -> None:
         """Also keep the reservation current. A start has work too, so only lasting work resumes the other members."""
-        configuration, idle_at = None, self._root.now
+        configuration, idle_at, started_at = None, self._root.now, self._root.now
         while True:
             state, now = peer.history.state, self._root.now
             if configuration != (configuration := (state.settings, len(state.members), state.is_finished)):
@@ -303,24 +362,30 @@ class StudyRunner:
                 self._usage.reservation = Reservation() if state.is_finished else reservation
             has_work = self._has_work(peer)
             idle_at = idle_at if has_work else now
+            has_lasting_work = has_work and (now > idle_at + IDLE_SECONDS / 2 or not state.is_finished)
             is_requested = self.endpoint.is_busy or not peer.replica.detector.online.keys().isdisjoint(state.evaluators)
-            if is_requested or (has_work and (now > idle_at + IDLE_SECONDS / 2 or not state.is_finished)):
+            if is_requested or has_lasting_work or _needs_members(peer):
                 self._active_at = now
-            if has_work or _is_needed_by_member(peer):
+            if _is_needed_by_member(peer):
                 self._resumed_at = now
             peer.links.is_passive = now > self._active_at + IDLE_SECONDS
+            self.is_checked |= not has_work or not peer.links.is_passive
             if not peer.links.is_passive:
-                self._resume_outbound_members(peer)
-            if now > max(self._active_at, self._resumed_at) + IDLE_SECONDS:
+                self._resume_members(peer)
+            if not (has_work or self._is_scrub_due) and now > max(self._active_at, self._resumed_at) + IDLE_SECONDS:
                 await self.update_scores()
-                if await self._report_decisions(peer) and self._active_at < now and peer.history.state is state:
+                is_reported = await self._report_decisions(peer)
+                if is_reported and max(self._active_at, self._resumed_at) < now and peer.history.state is state:
                     self._summary = msgspec.structs.replace(
-                        self.get_summary(), decision_count=len(state.decisions), evaluator_keys=list(state.evaluators)
+                        self.get_summary(),
+                        decision_count=len(state.decisions),
+                        evaluator_keys=list(state.evaluators),
+                        warnings=find_warnings(create_view(peer)),
                     )
                     # A request from now on waits for the next peer.
                     self.peer, self._is_suspended = None, True
                     return
-            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(_START_POLL_SECONDS if now < started_at + _POLL_SECONDS else _POLL_SECONDS)
             if not state.is_finished and peer.key in state.members and peer.replica.idleness.is_sleeping:
                 await peer.stepper.wait_until(lambda: not peer.replica.idleness.is_sleeping)
 
@@ -340,11 +405,14 @@ class StudyRunner:
                 )
         return is_reported()
 
-    def _resume_outbound_members(self, peer: Peer) -> None:
-        root, found = self._root, self.find_study()
+    def _resume_members(self, peer: Peer) -> None:
+        """A hello reaches only the neighbors that have an address, and those may be no majority."""
+        root, found, neighbors = self._root, self.find_study(), set(peer.get_neighbors())
+        if is_broadcast_due := root.now > self._broadcast_at + IDLE_SECONDS / 2:
+            self._broadcast_at = root.now
         for key in found[0].studies[found[1]].final_keys if found else ():
-            is_outbound_only = key in root.history.state.members and not root.pending.has_address(key)
-            if is_outbound_only and key != root.key and peer.router.find_route(key) is None:
+            is_due = not root.pending.has_address(key) if key in neighbors else is_broadcast_due
+            if is_due and key != root.key and key in root.history.state.members and not peer.router.find_route(key):
                 root.tasks.start_task(root.rpc.call(key, ResumeRequest(peer.history.state.study_id), bytes))
 
     def _has_work(self, peer: Peer) -> bool:
@@ -357,13 +425,14 @@ class StudyRunner:
             return True
         if peer.key not in peer.history.state.members:
             return peer.key in final_keys
-        if peer.data.files.list_fetchable_files():
+        files = peer.data.files
+        if files.list_fetchable_files() or (files.index.retained_ids.keys() - files.deferred_ids) & set(
+            files.list_missing_files()
+        ):
             return True
         if len(peer.history.state.decisions) < proposal.studies[index].decision_count:
             return True
-        return not (peer.history.is_complete and has_own_records(peer)) or bool(
-            set(peer.store.missing.values()) - peer.model_replicas.lost_hashes
-        )
+        return _needs_members(peer) or not (peer.history.is_complete and has_own_records(peer))
 
     def _write_suspension(self) -> None:
         write_file(self.site.path / SUSPENSION_NAME, encode_json(msgspec.to_builtins(self._summary)), overwrite=True)
@@ -380,12 +449,14 @@ class StudyRunner:
 
 
 def _read_suspension(site: Site) -> StudySummary | None:
-    """Return None if the peer must run. After a restore or the loss of its data directory, it has work."""
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-        summary = msgspec.json.decode((site.path / SUSPENSION_NAME).read_bytes(), type=StudySummary)
-        is_intact = has_database(site.path) and not (site.path / RESTORED_NAME).exists()
-        return summary if is_intact or (site.path / DELETED_NAME).exists() else None
+        return msgspec.json.decode((site.path / SUSPENSION_NAME).read_bytes(), type=StudySummary)
     return None
+
+
+def _needs_members(peer: Peer) -> bool:
+    """Return whether this member lacks a retained model, or the record of its disk."""
+    return peer.key in peer.history.state.members and bool(peer.store.missing or not peer.replica.voter.is_trusted)
 
 
 def _is_needed_by_member(peer: Peer) -> bool:

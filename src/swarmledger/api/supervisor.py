@@ -6,12 +6,14 @@ A directory that has a genesis runs whatever the state of that ledger, so a stal
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from swarmledger.api.hosting import PeerHost
+from swarmledger.api.study_checks import check_suspended_studies
 from swarmledger.api.study_runner import StudyRunner, StudySummary
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.consortium import views
@@ -25,6 +27,7 @@ from swarmledger.consortium.consent import (
 )
 from swarmledger.consortium.drafts import DraftStore
 from swarmledger.consortium.extensions import Invitee, list_pending_invitees, set_extension_approval
+from swarmledger.consortium.first_sums import FirstSum, read_first_sum
 from swarmledger.consortium.founding import Draft, create_study_genesis
 from swarmledger.consortium.invitations import InvitationHandler
 from swarmledger.errors import RequestError, SwarmLedgerError
@@ -47,6 +50,7 @@ logger = logging.getLogger(__name__)
 _SCAN_SECONDS = 30.0
 _POLL_SECONDS = 2.0
 _BUSY_POLL_SECONDS = 0.25
+_CHECK_TIMEOUT_SECONDS = 10.0
 
 
 class StudySupervisor:
@@ -56,7 +60,7 @@ class StudySupervisor:
         self.drafts = DraftStore(root, site)
         self._host = host
         self._budget = SiteBudget(site)
-        self.consent = StudyConsent(root, site, self.drafts, self._budget, self._host_study)
+        self.consent = StudyConsent(root, site, self.drafts, self._budget, self._host_study, self._read_first_sum)
         self.invitations = InvitationHandler(root, site.config.trusted_proposers or (), self.drafts, self.consent)
         self._errors: dict[str, str] = {}
         """Why a study has no complete directory or no runner."""
@@ -77,7 +81,9 @@ class StudySupervisor:
             await asyncio.gather(*(runner.stop() for runner in self.runners.values()))
 
     async def run(self) -> None:
-        await run_until_first(self._follow_directories(), self._follow_invitations())
+        await run_until_first(
+            self._follow_directories(), self._follow_invitations(), check_suspended_studies(self.runners, self.root)
+        )
 
     async def wait_for_founding(self, proposal: StudyProposal, timeout_seconds: float) -> None:
         names = {study.name for study in proposal.studies if not study.final_keys}
@@ -157,11 +163,30 @@ class StudySupervisor:
         return alerts
 
     def find_warnings(self) -> list[Alert]:
-        return self.find_site_warnings() + [
+        return self.find_site_warnings() + self.find_study_warnings(self.runners)
+
+    def find_study_warnings(self, names: Iterable[str]) -> list[Alert]:
+        return [
             alert._replace(message=f"study {name}: {alert.message}")
-            for name, runner in sorted(self.runners.items())
-            for alert in runner.find_warnings()
+            for name in sorted(names)
+            for alert in self.runners[name].find_warnings()
         ]
+
+    async def check_ended_studies(self) -> list[Alert]:
+        """Return the warnings of the studies that have finished, or have removed this site."""
+        deadline = self.root.now + _CHECK_TIMEOUT_SECONDS
+        while names := sorted(name for name, runner in self.runners.items() if not runner.is_checked):
+            if self.root.now > deadline:
+                message = f"these studies have not run since the peer's start: {format_list(names)}; repeat the check"
+                return [Alert("not_voting", message, names)]
+            await asyncio.sleep(_BUSY_POLL_SECONDS)
+        return self.find_study_warnings(
+            name for name, runner in self.runners.items() if runner.get_summary().state in ("finished", "removed")
+        )
+
+    async def _read_first_sum(self, path: Path) -> FirstSum:
+        runner = self.runners.get(path.name)
+        return await (runner.read_first_sum() if runner else asyncio.to_thread(read_first_sum, path))
 
     async def _serve_request(self, source: Key, request: ConsortiumRequest) -> bytes:
         if isinstance(request, DraftRequest):

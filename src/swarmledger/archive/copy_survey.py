@@ -44,7 +44,7 @@ class CopySurvey:
     ) -> None:
         self._key = key
         self._history = history
-        self._verifier = verifier
+        self.verifier = verifier
         self._rpc = rpc
         self._has_route = has_route
         self._context = context
@@ -82,7 +82,7 @@ class CopySurvey:
         if request.membership_hash != state.membership_hash:
             raise RpcError("the caller has another set of members")
         copy_ids = decode_copy_ids(request.rounds, request.file_ids, state.round)
-        return _create_reply(*await self._verifier.confirm_copies(copy_ids, request.max_age_seconds))
+        return _create_reply(*await self.verifier.confirm_copies(copy_ids, request.max_age_seconds))
 
     async def serve_survey(self, source: Key, request: ModelSurveyRequest) -> ModelCopiesReply:
         """`source` cannot make the members read their copies repeatedly."""

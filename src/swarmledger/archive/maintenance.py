@@ -53,9 +53,9 @@ class DiskMaintenance:
         self._record_job = Job(context.tasks)
         self._snapshot_job = Job(context.tasks)
         min_seconds, max_seconds = SCRUB_INTERVAL_RANGE_SECONDS
-        self._scrub_seconds = min(min_seconds + store.files.layout.file_size / SCRUB_BYTES_PER_SECOND, max_seconds)
+        self.scrub_seconds = min(min_seconds + store.files.layout.file_size / SCRUB_BYTES_PER_SECOND, max_seconds)
         self._scrub_queue: list[bytes | FileId] = []
-        self._scrub_job.delay(self._scrub_seconds)
+        self._scrub_job.delay(self.scrub_seconds)
 
     @property
     def can_store_model(self) -> bool:
@@ -79,10 +79,10 @@ class DiskMaintenance:
             self._prune_job.start(self._store.prune_models())
         if self._scrub_job.is_idle and not is_busy:
             self._scrub_job.start(self._scrub_model())
-            self._scrub_job.delay(self._scrub_seconds)
+            self._scrub_job.delay(self.scrub_seconds)
         if self._restore_job.is_idle and self._store.missing:
             self._restore_job.start(self._store.restore_models())
-            self._restore_job.delay(self._scrub_seconds)
+            self._restore_job.delay(self.scrub_seconds)
         if self._record_job.is_idle and lost_hashes != self.stored_lost_hashes:
             self._record_job.start(self._store_lost_hashes(lost_hashes))
         if self._snapshot_job.is_idle and is_snapshot_due(self._history):

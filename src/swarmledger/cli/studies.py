@@ -1,6 +1,5 @@
 """`study create`, `list`, `invite` and `delete`: the commands of a consortium."""
 
-import contextlib
 import hashlib
 import itertools
 import json
@@ -84,9 +83,8 @@ def create_study(
     invited = [
         replace(member, incarnation=bytes(INCARNATION_SIZE)) for member in _select_members(members, member_names)
     ]
-    with contextlib.ExitStack() as stack:
-        if continue_from is not None and round_number is not None:
-            reader = stack.enter_context(SiteReader(Site(continue_from)))
+    if continue_from is not None and round_number is not None:
+        with SiteReader(Site(continue_from)) as reader:
             print_fork_notice(reader)
             layout, digest, predecessor = read_predecessor(reader, round_number, model_path)
             geneses = [
@@ -99,20 +97,16 @@ def create_study(
                 blocks = reader.models.open_model(digest.model_hash).content.iterate_blocks()
             else:
                 blocks = ModelFile(model_path, reader.genesis).iterate_canonical_blocks()
-        elif model_path is not None:
-            check_complete_checkpoint(model_path)
-            layout, digest = hash_model_file(model_path)
-            geneses = [create_genesis(settings, invited, layout, digest, None, version) for settings in settings_list]
-            blocks = ModelFile(model_path).iterate_canonical_blocks()
-        else:
-            raise click.UsageError("pass --model with the initial model")
-        drafts = [
-            encode_genesis(_create_template(genesis, consortium_id)) for genesis in _fix_first_sums(site, geneses)
-        ]
-        model_parts = itertools.chain([archive, layout.header], blocks)
-        response = _post_drafts(
-            site_directory, drafts, member_names is None, model_parts, len(archive) + layout.file_size
-        )
+    elif model_path is not None:
+        check_complete_checkpoint(model_path)
+        layout, digest = hash_model_file(model_path)
+        geneses = [create_genesis(settings, invited, layout, digest, None, version) for settings in settings_list]
+        blocks = ModelFile(model_path).iterate_canonical_blocks()
+    else:
+        raise click.UsageError("pass --model with the initial model")
+    drafts = [encode_genesis(_create_template(genesis, consortium_id)) for genesis in _fix_first_sums(site, geneses)]
+    model_parts = itertools.chain([archive, layout.header], blocks)
+    response = _post_drafts(site_directory, drafts, member_names is None, model_parts, len(archive) + layout.file_size)
     for code, name in {item.code: item.name for item in settings_list if item.code}.items():
         ApprovalStore(site).approve_code(code, archive, name)
     print_proposal(response, as_json)
@@ -242,15 +236,12 @@ def _select_members(members: list[Member], names_text: str | None) -> list[Membe
 
 
 def _fix_first_sums(site: Site, geneses: list[Genesis]) -> list[Genesis]:
-    from swarmledger.consortium.first_sums import find_first_sum_keys
+    from swarmledger.consortium.first_sums import list_related_paths, needs_fixed_founders, read_first_sum
 
-    secure_count = sum(genesis.settings.secure_aggregation for genesis in geneses)
-    if secure_count < 2 and find_first_sum_keys(site, geneses) is None:
+    if not needs_fixed_founders(list(map(read_first_sum, list_related_paths(site, geneses))), geneses):
         return geneses
     return [
         replace(genesis, settings=replace(genesis.settings, min_first_updates=len(genesis.founders)))
-        if genesis.settings.secure_aggregation
-        else genesis
         for genesis in geneses
     ]
 

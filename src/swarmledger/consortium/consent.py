@@ -9,7 +9,7 @@ from pathlib import Path
 
 from swarmledger.consortium.budget import SiteBudget
 from swarmledger.consortium.drafts import DraftStore
-from swarmledger.consortium.first_sums import check_first_sums, find_first_sum_keys
+from swarmledger.consortium.first_sums import FirstSum, check_first_sums, find_first_sum_keys, list_related_paths
 from swarmledger.consortium.founding import Draft, is_same_request, list_data_set_claims
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands import studies as rules
@@ -71,6 +71,7 @@ class StudyConsent:
         drafts: DraftStore,
         budget: SiteBudget,
         host_study: Callable[[str], Awaitable[None]],
+        read_first_sum: Callable[[Path], Awaitable[FirstSum]],
     ) -> None:
         """`host_study` gets the name of a new directory, and reserves its resources."""
         self.lock = asyncio.Lock()
@@ -80,6 +81,7 @@ class StudyConsent:
         self._drafts = drafts
         self._budget = budget
         self._host_study = host_study
+        self._read_first_sum = read_first_sum
 
     async def check_proposal(self, drafts: Sequence[Draft], invites_all: bool) -> None:
         """Refuse what can be refused before the model's upload."""
@@ -113,18 +115,19 @@ class StudyConsent:
                 return proposal.proposal_id
             invited_keys: tuple[Key, ...] = tuple(member.key for member in drafts[0].template.founders)
             min_founder_count = max(draft.compute_min_updates() for draft in drafts)
-            if keys := await asyncio.to_thread(find_first_sum_keys, self._site, [item.template for item in drafts]):
+            related = await self._read_related_sums(drafts)
+            if keys := find_first_sum_keys(related, [draft.template for draft in drafts]):
                 if keys != set(invited_keys):
                     names = ",".join(root.history.list_names(sorted(keys)))
                     raise RequestError(
                         "invalid_proposal",
-                        "another secure study has the same initial model, and both first sums must be from the same "
-                        f"sites; pass --members {names}, or use another initial model",
+                        "another study has the same initial model, and with secure aggregation both first sums must "
+                        f"be from the same sites; pass --members {names}, or use another initial model",
                     )
                 min_founder_count = len(keys)
             elif invites_all:
                 invited_keys = ()
-            await asyncio.to_thread(check_first_sums, self._site, drafts, invited_keys, min_founder_count)
+            check_first_sums(related, drafts, invited_keys, min_founder_count)
             incarnations = [await self._prepare_directory(draft) for draft in drafts]
             for draft in drafts:
                 await asyncio.to_thread(self._install_files, draft, model_path, archive)
@@ -238,15 +241,18 @@ class StudyConsent:
         await asyncio.to_thread(self._budget.check_new_studies, [draft.template for draft in unfinished])
         # A later joiner is in no first sum that must equal another.
         if not proposal.founder_count:
-            await asyncio.to_thread(
-                check_first_sums, self._site, drafts, proposal.invited_keys, proposal.min_founder_count
-            )
+            related = await self._read_related_sums(drafts)
+            check_first_sums(related, drafts, proposal.invited_keys, proposal.min_founder_count)
         incarnations = [
             root.runtime.create_token(INCARNATION_SIZE) if study.final_keys else await self._prepare_directory(draft)
             for draft, study in zip(drafts, proposal.studies, strict=True)
         ]
         await submit_operation(root, ApproveStudies(proposal.proposal_id, tuple(incarnations)))
         self._get_proposal(proposal.proposal_id)
+
+    async def _read_related_sums(self, drafts: Sequence[Draft]) -> list[FirstSum]:
+        paths = await asyncio.to_thread(list_related_paths, self._site, [draft.template for draft in drafts])
+        return [await self._read_first_sum(path) for path in paths]
 
     async def _prepare_directory(self, draft: Draft) -> bytes:
         incarnation = await asyncio.to_thread(prepare_consent, self._site, draft.name, draft.content)

@@ -1,4 +1,4 @@
-"""Secure studies that share an initial model take their first sums from the same sites.
+"""If two studies share an initial model and either is secure, they take their first sums from the same sites.
 
 If a site trains alike in two studies, the sum of {a, b, c, d} minus that of {a, b, c} is the update of d. So each such
 study has the same founders, `min_first_updates` is their number, and nobody joins before the first merge. The studies
@@ -6,56 +6,114 @@ of a sweep are founded together. A later study must invite exactly the sites of 
 """
 
 from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
 
 from swarmledger.consortium.founding import Draft
 from swarmledger.errors import RequestError
 from swarmledger.ledger.genesis import Genesis
+from swarmledger.ledger.history import History
+from swarmledger.ledger.secure_mode import is_secure_after
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.state import StudyState
 from swarmledger.site.directory import DRAFT_NAME, Site, read_genesis
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.studies import has_genesis, list_study_paths
+from swarmledger.text import format_list
 
 
-def find_first_sum_keys(site: Site, templates: Sequence[Genesis]) -> frozenset[Key] | None:
-    """Return the sites from which the secure ones of `templates` must take their first sums, or None for any."""
+class FirstSum(NamedTuple):
+    study_name: str
+    is_secure: bool
+    """Whether the study is secure now, or has a proposal to become so."""
+    keys: frozenset[Key] | None
+    """None until they are known, and empty if the study has finished without a sum."""
+
+
+def list_related_paths(site: Site, templates: Sequence[Genesis]) -> list[Path]:
+    """Return the directories of the site's other studies that have the initial model of `templates`."""
     names = {template.settings.name for template in templates}
-    model_hashes = {template.model_hash for template in templates if template.settings.secure_aggregation}
-    for path in list_study_paths(site) if model_hashes else ():
-        if path.name in names:
-            continue
-        other = Site(path).read_genesis() if has_genesis(path) else read_genesis(path / DRAFT_NAME)
-        if other.settings.secure_aggregation and other.model_hash in model_hashes:
-            if not has_genesis(path):
-                raise _create_order_error(path.name)
-            if other.settings.min_first_updates is not None:
-                return frozenset(founder.key for founder in other.founders)
-            with SiteReader(Site(path)) as reader:
-                reader.check_history(0)
-                for committed in reader.iterate_entries(1):
-                    if committed.entry.updates:
-                        return frozenset(update.signer for update in committed.entry.updates)
-                if not reader.history.state.is_finished:
-                    raise _create_order_error(path.name)
-    return None
+    model_hashes = {template.model_hash for template in templates}
+    paths = (path for path in list_study_paths(site) if path.name not in names)
+    return [path for path in paths if _read_template(path).model_hash in model_hashes]
 
 
-def check_first_sums(site: Site, drafts: Sequence[Draft], invited_keys: Sequence[Key], min_founder_count: int) -> None:
-    """Refuse a proposal whose first sums could be subtracted from each other, or from one of this site's studies."""
-    secure = [draft.template for draft in drafts if draft.template.settings.secure_aggregation]
-    keys = find_first_sum_keys(site, secure)
-    is_fixed = all(template.settings.min_first_updates is not None for template in secure)
-    has_same_sites = keys is None or (set(invited_keys) == keys and min_founder_count == len(keys))
-    if (keys is not None or len(secure) > 1) and not (is_fixed and has_same_sites):
+def describe_first_sum(history: History, state: StudyState) -> FirstSum:
+    """`state` includes the decisions of the open round."""
+    genesis, first_rounds = history.genesis, history.retained.lineage.first_rounds
+    changes = (item.proposal.change for item in state.command_state.proposals)
+    is_secure = state.settings.secure_aggregation or any(is_secure_after(change, False) for change in changes)
+    keys = None
+    if history.is_complete and (first_rounds or state.is_finished):
+        first_round = min((rounds[0] for rounds in first_rounds.values()), default=0)
+        keys = frozenset(key for key, rounds in first_rounds.items() if rounds[0] == first_round)
+    if genesis.settings.min_first_updates is not None:
+        keys = frozenset(founder.key for founder in genesis.founders)
+    return FirstSum(genesis.settings.name, is_secure, keys)
+
+
+def read_first_sum(path: Path) -> FirstSum:
+    """The study's peer must not run in this process."""
+    if not has_genesis(path):
+        return FirstSum(path.name, _read_template(path).settings.secure_aggregation, None)
+    with SiteReader(Site(path)) as reader:
+        return describe_first_sum(reader.history, reader.open_state)
+
+
+def find_first_sum_keys(related: Sequence[FirstSum], templates: Sequence[Genesis]) -> frozenset[Key] | None:
+    """Return the sites from which `templates` must take their first sums, or None for any."""
+    is_secure = any(template.settings.secure_aggregation for template in templates)
+    names_by_keys = {item.keys: item.study_name for item in related if is_secure or item.is_secure}
+    names_by_keys.pop(frozenset(), None)
+    if None in names_by_keys:
         raise RequestError(
             "invalid_proposal",
-            "another secure study has the same initial model, and the difference of two first sums from other sites "
-            "could reveal an update; propose the study at a site of that study, or with another initial model",
+            f"the study {names_by_keys[None]!r} has the same initial model and no merge yet, and with secure "
+            "aggregation both first sums must be from the same sites; wait for that merge, propose both studies with "
+            "one --sweep, or use another initial model",
+        )
+    if len(names_by_keys) > 1:
+        raise RequestError(
+            "invalid_proposal",
+            f"the studies {format_list(sorted(names_by_keys.values()))} have the same initial model and first sums "
+            "from different sites, and a difference could reveal a masked update; use another initial model",
+        )
+    return next(iter(names_by_keys), None)
+
+
+def needs_fixed_founders(related: Sequence[FirstSum], templates: Sequence[Genesis]) -> bool:
+    """Return whether each of `templates` needs `min_first_updates`."""
+    is_secure_sweep = len(templates) > 1 and any(template.settings.secure_aggregation for template in templates)
+    return find_first_sum_keys(related, templates) is not None or is_secure_sweep
+
+
+def check_first_sums(
+    related: Sequence[FirstSum], drafts: Sequence[Draft], invited_keys: Sequence[Key], min_founder_count: int
+) -> None:
+    """Refuse a proposal whose first sums could be subtracted from each other, or from one of `related`."""
+    templates = [draft.template for draft in drafts]
+    keys = find_first_sum_keys(related, templates)
+    is_fixed = all(template.settings.min_first_updates is not None for template in templates)
+    has_same_sites = keys is None or (set(invited_keys) == keys and min_founder_count == len(keys))
+    if needs_fixed_founders(related, templates) and not (is_fixed and has_same_sites):
+        raise RequestError(
+            "invalid_proposal",
+            "another study has the same initial model, and the difference of two first sums from other sites could "
+            "reveal a masked update; propose the study at a site of that study, or with another initial model",
         )
 
 
-def _create_order_error(name: str) -> RequestError:
-    return RequestError(
-        "invalid_proposal",
-        f"the secure study {name!r} has the same initial model and no merge yet, and both first sums must be from the "
-        "same sites; wait for that merge, propose both studies with one --sweep, or use another initial model",
-    )
+def check_late_secure_aggregation(site: Site, history: History) -> None:
+    """Refuse to turn secure aggregation on for a first sum whose sites no proposal has compared with the others."""
+    genesis = history.genesis
+    if history.state.model_hash == genesis.model_hash and genesis.settings.min_first_updates is None:
+        if paths := list_related_paths(site, [genesis]):
+            raise RequestError(
+                "invalid_proposal",
+                f"the study {paths[0].name!r} has the same initial model, and the difference of two first sums could "
+                "reveal a masked update; create a study with secure_aggregation = true instead",
+            )
+
+
+def _read_template(path: Path) -> Genesis:
+    return Site(path).read_genesis() if has_genesis(path) else read_genesis(path / DRAFT_NAME)
