@@ -37,6 +37,6 @@ The existing `LeaverNotice.is_confirmed` is no fix: it shows that one member has
 
 The upgrades of all four releases passed again, and so did the history checks but one.
 
-**A withholding member held a round (open).** In the `int4` run with five members, one served no data, and the update of another was an outlier. The leader drops an update only if the rest can merge, so round 41 stayed open for 30 s, until the checker killed that member. No model was wrong. The promise excludes a member that `min_updates` needs, but here the next round would not have needed it.
+**A withholding member held a round ([fixed later](bug-withholding-member-holds-round.md)).** In the `int4` run with five members, one served no data, and the update of another was an outlier. The leader drops an update only if the rest can merge, so round 41 stayed open for 30 s, until the checker killed that member. No model was wrong. The promise excludes a member that `min_updates` needs, but here the next round would not have needed it.
 
 The leader should commit the base model once such a merge has made no progress, and the members would then name the withholding one. That changes the planner's phases, and was left for a release with time to review it. `test_withholding_member_holds_no_round_that_lacks_another_update` shows the stall, and its control passes. The checker was not changed, and the run was not repeated.

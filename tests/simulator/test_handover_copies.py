@@ -8,6 +8,7 @@ import pytest
 import safetensors.numpy
 
 from simulator.operators import apply_change
+from simulator.trainer import Trainer
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, Revert
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.published_models import publish_model
@@ -91,17 +92,20 @@ def test_removal_with_a_revert_waits_for_the_newest_model(monkeypatch):
     assert_scenario_passes(run_scenario, 3, round_interval_seconds=15.0)
 
 
-def test_rounds_that_close_early_do_not_outrun_the_joiners_that_a_majority_needs():
+def test_rounds_that_close_early_do_not_outrun_the_joiners_that_a_majority_needs(monkeypatch):
     async def run_scenario(study):
-        await wait_for_more_rounds(study, 10, 200)
+        await wait_for_more_rounds(study, 20, 400)
+        monkeypatch.setattr(Trainer, "_draw_training_seconds", lambda trainer: 0.1)
+        # A round that closes early would wait for the trainer of an admitted joiner.
+        monkeypatch.setattr(study, "restart_trainer", lambda site: None)
         study.is_healed, first_round = True, study.checker.state.round
         for site in study.sites[3:]:
             study.fabric.set_bandwidth(site.host, 20_000)
-        await wait_until(study, start_replacement_and_additions(study).done, "the changes", 600)
+        await wait_until(study, start_replacement_and_additions(study).done, "the changes", 250)
         assert_models_are_on_a_majority(study)
         assert sum(bool(entry.updates) for entry in study.checker.entries.values()) > first_round + 3
 
-    settings = {"round_interval_seconds": 20.0, "close_early": True}
+    settings = {"round_interval_seconds": 20.0, "close_early": True, "outbound_only_indices": (3, 4, 5)}
     assert_scenario_passes(run_scenario, 3, joiner_count=3, parameter_count=20_000, **settings)
 
 

@@ -275,10 +275,18 @@ def test_round_that_needs_a_formerly_withholding_member_awaits_it_again():
 
 
 @pytest.mark.parametrize(
-    "has_outlier",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the round waits for the withheld update"))],
+    ("has_outlier", "withholding_index", "settings"),
+    [
+        (False, 1, {}),
+        *((True, index, {}) for index in (0, 1, 3, 4)),
+        (True, 1, {"close_early": True}),
+        (True, 1, {"compression": "int4"}),
+        (True, 1, {"secure_aggregation": True}),
+    ],
 )
-def test_withholding_member_holds_no_round_that_lacks_another_update(monkeypatch, has_outlier):
+def test_withholding_member_holds_no_round_that_lacks_another_update(
+    monkeypatch, has_outlier, withholding_index, settings
+):
     async def run_scenario(study):
         await wait_for_full_round(study)
         last_round, train_update = study.checker.state.round, Trainer._train_update
@@ -289,10 +297,12 @@ def test_withholding_member_holds_no_round_that_lacks_another_update(monkeypatch
             return tensors | {"weights": tensors["weights"] + 1e6 * is_outlier}, sample_count
 
         monkeypatch.setattr(Trainer, "_train_update", diverge_once)
-        with inject_stalling_fault("withholding", study.sites[1]):
-            await wait_for_more_rounds(study, 2, 200)
+        with inject_stalling_fault("withholding", study.sites[withholding_index]):
+            await wait_for_more_rounds(study, 1, 30)
+            await wait_for_more_rounds(study, 1, 170)
+        assert len(get_latest_entry(study).updates) == 4
 
-    assert_scenario_passes(run_scenario, 5, parameter_count=12_000, min_updates=4)
+    assert_scenario_passes(run_scenario, 5, parameter_count=12_000, min_updates=4, **settings)
 
 
 def test_withholding_member_without_a_trainer_delays_rounds_at_doubling_distances():

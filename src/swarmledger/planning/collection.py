@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Set
 
 from swarmledger import tuning
 from swarmledger.ledger.contributions import Selection
@@ -34,6 +34,8 @@ class UpdateCollector:
         """What the contribution rule accepts of `mergeable`, and why it leaves out the rest."""
         self._retained: dict[Key, UpdateHeader] = {}
         """The predicted updates of sites that have failed since, until a member reports that it lacks a part."""
+        self._stalled_keys: set[Key] = set()
+        """The sites whose uploads have stalled this round. Their updates are never listed again."""
         self._draft = draft
         self._policy = policy
         self._table = table
@@ -107,7 +109,8 @@ class UpdateCollector:
         updates = self._table.announced | self._retained
         updates = {key: update for key, update in updates.items() if get_group_index(key) in owned_groups}
         self._set_outlier_inputs(self.outlier_inputs | updates)
-        self.mergeable = {key: update for key, update in updates.items() if key not in self.outliers}
+        excluded_keys = self.outliers | self._stalled_keys
+        self.mergeable = {key: update for key, update in updates.items() if key not in excluded_keys}
         self.selection = self._rule.select_updates(self.mergeable.values())
         if self._draft.phase is Phase.COLLECTING:
             self._update_scale(tuple(self.mergeable.values()))
@@ -172,6 +175,25 @@ class UpdateCollector:
                 if update.signer in keys:
                     draft.record_drop(self._state.members.indices[update.signer], ExclusionReason.UPLOAD_TOO_SLOW)
             self._seal_updates(kept)
+
+    def drop_stalled_sites(self, keys: Set[Key]) -> bool:
+        """Give up a list that needs the updates of `keys` only in place of outliers, and return whether it did.
+
+        The round then commits its base model, because the next one may merge without those sites.
+        """
+        draft = self._draft
+        if draft.phase is not Phase.SEALED or keys.isdisjoint(update.signer for update in draft.plan.updates):
+            return False
+        kept = self._list_updates_without(keys)
+        if self._can_merge(len(kept)) or not self._can_merge(len(kept) + len(self.outliers)):
+            return False
+        for update in draft.plan.updates:
+            if update.signer in keys:
+                self._stalled_keys.add(update.signer)
+                draft.record_drop(self._state.members.indices[update.signer], ExclusionReason.UPLOAD_TOO_SLOW)
+        draft.reopen_collection()
+        self.select_mergeable_updates()
+        return True
 
     def refuse_narrow_updates(self) -> None:
         """Collect again, and wait for the 8-bit encodings as for any submission."""

@@ -69,7 +69,7 @@ class Planner:
         self._mismatches = MismatchHandler(self._draft, self._table)
         self._predictor = ListPredictor(self._draft, self._table, self._collector)
         self._widths = WidthAllocator(self._draft, self._table, self._collector, detector, history.last_updates)
-        self._stalls = StallMonitor(self._draft, policy, self._table, detector)
+        self._stalls = StallMonitor(self._draft, self._collector, policy, self._table, detector)
         self._next_review_at = -math.inf
         self._next_report_at = -math.inf
         self._frozen_until = -math.inf

@@ -1,9 +1,12 @@
-"""What a leader does when the round stalls although no single member is slow."""
+"""What a leader does when the round stalls and no move of one member's chunks or drop of its update helps."""
 
 import logging
 import math
 
 from swarmledger import tuning
+from swarmledger.ledger.signing import Key
+from swarmledger.planning.bottlenecks import find_lagging_sources
+from swarmledger.planning.collection import UpdateCollector
 from swarmledger.planning.list_policy import ListPolicy, Recovery
 from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.owners import assign_single_owners
@@ -16,8 +19,16 @@ logger = logging.getLogger(__name__)
 
 
 class StallMonitor:
-    def __init__(self, draft: PlanDraft, policy: ListPolicy, table: MemberTable, detector: FailureDetector) -> None:
+    def __init__(
+        self,
+        draft: PlanDraft,
+        collector: UpdateCollector,
+        policy: ListPolicy,
+        table: MemberTable,
+        detector: FailureDetector,
+    ) -> None:
         self._draft = draft
+        self._collector = collector
         self._policy = policy
         self._table = table
         self._detector = detector
@@ -51,6 +62,8 @@ class StallMonitor:
         elif has_progressed or recovery is Recovery.AWAITED:
             draft.progressed_at = draft.now
         elif draft.now - draft.progressed_at > tuning.ROUND_STALL_TIMEOUTS * self._detector.timeout_seconds:
+            if self._collector.drop_stalled_sites(self._find_stalled_uploaders()):
+                return
             is_overdue = draft.now > draft.deadline + draft.state.settings.round_interval_seconds
             if self.has_reassigned_chunks and draft.decided_list is not None and is_overdue:
                 # No leader can replace a decided list, as it would have to if the masks do not cancel.
@@ -64,6 +77,12 @@ class StallMonitor:
                 draft.request_resignation("the merge makes no progress")
             draft.progressed_at = draft.now
             self.has_reassigned_chunks = True
+
+    def _find_stalled_uploaders(self) -> set[Key]:
+        members, plan_id = self._draft.state.members, self._draft.plan_id
+        reports = (seen.progress.merge for key, seen in self._detector.online.items() if key in members)
+        indices = find_lagging_sources(report.inputs for report in reports if report and report.plan_id == plan_id)
+        return {members.keys[index] for index in indices}
 
     def _describe_waits(self) -> str:
         members, plan_id, waits = self._draft.state.members, self._draft.plan_id, []
