@@ -43,8 +43,9 @@ def test_revocation_and_new_code_stop_the_trainer(create_cluster, create_agent, 
     assert agent.wait_for_run(3)["arguments"] == ["second"]
     assert len(agent.list_live_runs()) == 1
 
+    code_hash = peer.get_status()["code"]["hash"]
     peer.kill()
-    run_json_command("code", "revoke", peer.path)
+    run_json_command("code", "revoke", peer.path, "--hash", code_hash)
     agent.wait_for_no_run()
     peer.start()
     wait_for_agent_state(peer, "unapproved")

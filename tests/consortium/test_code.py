@@ -112,7 +112,7 @@ def test_each_site_decides_about_the_code_that_it_receives(create_consortium, tm
     assert "The command was: python train.py" in run_command("code", "show", study[1].path).stdout
 
     late_site.kill()
-    run_command("code", "revoke", sibling[2].path)
+    run_command("code", "revoke", sibling[2].path, "--hash", review["hash"][:8])
     late_site.start()
     assert wait_for_code(sibling[2])["approval"] == "revoked"
     # The same request at another site has another signature, and still is no second proposal.
@@ -135,8 +135,8 @@ def test_replaced_code_trains_from_a_round_boundary_on(create_cluster, start_tra
         trainers.append(start_trainer(peer, directory, run_command("code", "hash", peer.path, directory).stdout))
     cluster.wait_for_more_rounds(1)
     wait_until(lambda: cluster[0].get_status()["last_merged_round"], "a merge with the first code")
-    run_command("code", "approve", cluster[1].path)
-    for verb in ("approve", "show"):
+    run_command("code", "approve", cluster[1].path, "--hash", first["code_hash"])
+    for verb in ("show", "approve"):
         run_command("code", verb, cluster[2].path)
 
     write_code(source, sample_count=20)
@@ -203,7 +203,8 @@ def test_acknowledged_code_survives_wipes_corruption_and_a_change_of_members(cre
     wait_until(lambda: unpack_code(second, tmp_path / "second"), "the repair of the corrupt copy")
     assert (tmp_path / "second/asset.bin").read_bytes() == (source / "asset.bin").read_bytes()
 
-    replacement = run_json_command("code", "propose", first.path, write_code(source, sample_count=20))
+    options = write_code(source, sample_count=20), "--command", "python train.py"
+    replacement = run_json_command("code", "propose", first.path, *options)
     cluster.approve_proposal(replacement["proposal_id"], [second])
     joiner = cluster.add_site()
     joiner.start()

@@ -6,6 +6,7 @@ from typing import Any
 ENDED_STATES = frozenset({"finished", "leaving", "removed", "forked", "deleted"})
 # In any other state, the peer's ledger may be outdated and name earlier code.
 CURRENT_STATES = ENDED_STATES | {"ready", "paused"}
+REVOCATION_REASON = "this site has revoked the code"
 
 
 def can_start_trainer(status: Mapping[str, Any]) -> bool:
@@ -19,5 +20,5 @@ def find_prohibition(status: Mapping[str, Any], code_hash: str) -> str | None:
     if status["state"] in ENDED_STATES - {"finished"}:
         return f"the study's state is {status['state']}"
     if code is not None and code["hash"] == code_hash:
-        return None if code["is_approved"] else "this site has revoked the code"
+        return None if code["is_approved"] else REVOCATION_REASON
     return "the study's code has changed" if status["state"] in CURRENT_STATES else None

@@ -5,6 +5,7 @@ trainer while the agent is down, and a job that leaves a queue after one of the 
 """
 
 import contextlib
+import ctypes
 import logging
 import os
 import signal
@@ -14,6 +15,8 @@ import threading
 import time
 from pathlib import Path
 from typing import Any
+
+import psutil
 
 from swarmledger.agent.permission import can_start_trainer, find_prohibition
 from swarmledger.agent.runs import KILL_TIMEOUT_SECONDS, RUN_VARIABLE, Run, RunResult, RunSpecification
@@ -27,6 +30,8 @@ logger = logging.getLogger("swarmledger.runner")
 _POLL_SECONDS = 0.1
 _STATUS_POLL_SECONDS = 1.0
 _CONNECT_TIMEOUT_SECONDS = 60.0
+_RECORD_INTERVAL_SECONDS = 2.0
+_PR_SET_CHILD_SUBREAPER = 36
 _MIN_FINISH_TIMEOUT_SECONDS = 30.0
 _NOT_EXECUTABLE_EXIT_CODE = 127
 _FINISH_TIMEOUT_REASON = "its time to score the final model is over"
@@ -60,6 +65,9 @@ class Runner:
     def _execute_command(self) -> int:
         command = self._specification.command
         logger.info("starting %s, of the code %s, in %s", command, self._code_hash, self._run.code_path)
+        # An orphan then becomes this process's child, whatever its session and its environment.
+        if sys.platform == "linux":
+            ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
         try:
             process = subprocess.Popen(
                 command, cwd=self._run.code_path, env=self._environment, stdin=subprocess.DEVNULL, process_group=0
@@ -67,15 +75,21 @@ class Runner:
         except OSError as error:
             logger.error("cannot execute %r: %s", command[0], error.strerror)
             return _NOT_EXECUTABLE_EXIT_CODE
+        record_at = time.monotonic()
         while process.poll() is None and not self._find_stop_reason():
             time.sleep(_POLL_SECONDS)
+            _reap_orphans(process)
+            if time.monotonic() >= record_at:
+                record_at = time.monotonic() + _RECORD_INTERVAL_SECONDS
+                with contextlib.suppress(SwarmLedgerError, psutil.Error):
+                    self._run.record_processes(psutil.Process().children(recursive=True))
         if process.poll() is None:
             logger.info("stopping the trainer: %s", self._stop_reason)
-            with contextlib.suppress(OSError, subprocess.TimeoutExpired):
-                os.killpg(process.pid, signal.SIGTERM)
-                process.wait(KILL_TIMEOUT_SECONDS)
+            _terminate_group(process)
         with contextlib.suppress(OSError):
             os.killpg(process.pid, signal.SIGKILL)
+        while _kill_descendants():
+            time.sleep(_POLL_SECONDS)
         self._run.kill_processes()
         return process.wait()
 
@@ -84,7 +98,7 @@ class Runner:
 
     def _find_stop_reason(self) -> str | None:
         if self._stop_reason is None and self._run.is_stop_requested:
-            self._stop_reason = "the agent has requested it"
+            self._stop_reason = self._run.read_stop_reason()
         return self._stop_reason
 
     def _follow_study(self) -> None:
@@ -127,6 +141,39 @@ class Runner:
             unpack_study_code(connection, self._specification.code, self._run.code_path)
             self._is_unpacked = True
         return None
+
+
+def _reap_orphans(process: subprocess.Popen[bytes]) -> None:
+    """Collect the children that have exited, except `process`, whose exit code is needed."""
+    with contextlib.suppress(ChildProcessError):
+        while sys.platform == "linux" and (child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
+            if child.si_pid == process.pid:
+                return
+            os.waitpid(child.si_pid, 0)
+
+
+def _terminate_group(process: subprocess.Popen[bytes]) -> None:
+    """Wait for the whole process group, because a wrapper such as `sh` exits before the trainer's handler has run."""
+    deadline = time.monotonic() + KILL_TIMEOUT_SECONDS
+    with contextlib.suppress(OSError):
+        os.killpg(process.pid, signal.SIGTERM)
+        while time.monotonic() < deadline:
+            time.sleep(_POLL_SECONDS)
+            process.poll()
+            _reap_orphans(process)
+            # This raises once the group is empty.
+            os.killpg(process.pid, 0)
+
+
+def _kill_descendants() -> bool:
+    """Return whether any was alive. One may have forked meanwhile, so repeat this until none is."""
+    is_any_alive = False
+    for process in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            is_alive = process.status() != psutil.STATUS_ZOMBIE
+            process.kill()
+            is_any_alive |= is_alive
+    return is_any_alive
 
 
 def main() -> None:

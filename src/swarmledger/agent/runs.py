@@ -9,6 +9,7 @@ import contextlib
 import datetime
 import os
 import secrets
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -55,7 +56,7 @@ class Run:
         self.lock_path = path / "lock"
         self.log_path = path.parents[1] / "trainer.log"
         self._specification_path, self._result_path = path / "run.json", path / "result.json"
-        self._stop_path = path / "stop"
+        self._stop_path, self._processes_path = path / "stop", path / "processes.json"
 
     @property
     def has_started(self) -> bool:
@@ -65,8 +66,26 @@ class Run:
     def is_stop_requested(self) -> bool:
         return self._stop_path.exists() or not self._specification_path.exists()
 
-    def request_stop(self) -> None:
+    def request_stop(self, reason: str) -> None:
         self._stop_path.touch()
+        # The empty file suffices on a full disk.
+        with contextlib.suppress(OSError), self._stop_path.open("a") as file:
+            file.write(f"{reason}\n")
+
+    def read_stop_reason(self) -> str:
+        with contextlib.suppress(OSError, IndexError):
+            return self._stop_path.read_text(errors="replace").splitlines()[0]
+        return "the agent has requested it"
+
+    def record_processes(self, processes: Iterable[psutil.Process]) -> None:
+        """Store those of `processes` that lack RUN_VARIABLE, so that they are found after the runner is killed."""
+        records = []
+        for process in processes:
+            with contextlib.suppress(psutil.Error):
+                if process.status() != psutil.STATUS_ZOMBIE and not self._has_variable(process):
+                    records.append((process.pid, process.create_time()))
+        if (records := sorted(records)) != self._read_process_records():
+            write_file(self._processes_path, msgspec.json.encode(records), overwrite=True)
 
     def read_specification(self) -> RunSpecification | None:
         return _read_record(self._specification_path, RunSpecification)
@@ -86,10 +105,10 @@ class Run:
 
     def kill_processes(self) -> bool:
         """Send SIGKILL to this machine's other processes of the run, and return whether there were any."""
-        processes = set()
+        processes, records = set(), self._read_process_records()
         for process in psutil.process_iter():
             with contextlib.suppress(psutil.Error):
-                if process.environ().get(RUN_VARIABLE) == str(self.path):
+                if self._has_variable(process) or (process.pid, process.create_time()) in records:
                     processes |= {process, *process.children(recursive=True)}
         is_any_alive = False
         for process in processes - {psutil.Process()}:
@@ -98,6 +117,18 @@ class Run:
                     process.kill()
                     is_any_alive = True
         return is_any_alive
+
+    def _has_variable(self, process: psutil.Process) -> bool:
+        try:
+            return process.environ().get(RUN_VARIABLE) == str(self.path)
+        except psutil.AccessDenied:
+            return False
+
+    def _read_process_records(self) -> list[tuple[int, float]]:
+        """Return each process's ID and start time."""
+        with contextlib.suppress(OSError):
+            return _read_record(self._processes_path, list[tuple[int, float]]) or []
+        return []
 
 
 def find_newest_run(study_directory: Path) -> Run | None:

@@ -103,12 +103,14 @@ class Agent:
             self._studies[name] = StudyTrainer(name, site, site_path, work_path, self._launchers)
 
     def _run_step(self) -> None:
+        self._apply_to_studies("cannot check the approval", StudyTrainer.enforce_decision)
         self._apply_to_studies("cannot check the trainer", StudyTrainer.collect_run)
         if self._attempt("waiting for the peer", self._list_studies):
             self._exchange_statuses(is_exiting=False)
             self._assign_slots()
         else:
-            self._apply_to_studies("cannot check the approval", StudyTrainer.handle_outage)
+            for study in self._studies.values():
+                study.handle_outage()
 
     def _list_studies(self) -> None:
         path = "/v1/studies" if self._genesis.is_consortium else "/v1/status"

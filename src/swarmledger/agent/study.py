@@ -50,7 +50,7 @@ class StudyTrainer:
         """The newest one with a current ledger."""
         self._is_status_fresh = False
         self._revoked_at: datetime.datetime | None = None
-        """The last revocation of the code in `_status`."""
+        """The last revocation of the code in `_status`, if that is approved."""
         self._viable_at = time.monotonic() if self.specification else -math.inf
         self._failure_count = 0
         self._restart_at = self._cancelled_at = -math.inf
@@ -97,20 +97,22 @@ class StudyTrainer:
         if response["is_viable"]:
             self._viable_at = time.monotonic()
         if self.specification and (reason := find_prohibition(status, self.specification.code["hash"])):
-            self.stop_run(reason)
+            self._stop_forbidden_run(reason)
         if status["state"] in CURRENT_STATES:
             self._record_status(status)
         if self._run and self.specification:
             update_certificate_copy(self._root.path, self._run)
 
     def handle_outage(self) -> None:
-        """Call while the site's peer is unreachable. `code revoke` needs no running peer."""
+        """Call while the site's peer is unreachable."""
         if time.monotonic() < self._viable_at + _VIABILITY_TIMEOUT_SECONDS:
             self._viable_at = time.monotonic()
+
+    def enforce_decision(self) -> None:
+        """Stop forbidden code, whatever the peer answers."""
         if self.specification:
-            code = parse_description(self.specification.code)
-            if ApprovalStore(self._root).read_approval(code, b"", self.name) == "revoked":
-                self.stop_run("this site has revoked the code")
+            if reason := ApprovalStore(self._root).find_prohibition(parse_description(self.specification.code)):
+                self._stop_forbidden_run(reason)
 
     def apply_assignment(self, has_slot: bool) -> None:
         """A trainer ends by itself after the finish. One without a status yet is left alone."""
@@ -147,15 +149,16 @@ class StudyTrainer:
         self._launchers[launcher_name].start_run(run, options.sbatch_options or ())
 
     def stop_run(self, reason: str) -> None:
-        """The run keeps its slot until `collect_run` has seen it end."""
+        """The run keeps its slot and its token until it ends, so that no 401 precedes its SIGTERM."""
         if self._run is None or self.specification is None or self._cancelled_at > -math.inf:
             return
         logger.info("%s: stopping the trainer: %s", self.name, reason)
         self._cancelled_at = time.monotonic()
         try:
-            self._run.request_stop()
-        finally:
+            self._run.request_stop(reason)
+        except OSError:
             self._revoke_access()
+            raise
         self._launchers[self.specification.launcher].cancel_run(self._run, is_overdue=False)
 
     def collect_run(self) -> None:
@@ -168,7 +171,10 @@ class StudyTrainer:
                 self.stop_run("an earlier agent has requested it, or its files are gone")
             if -math.inf < self._cancelled_at < time.monotonic() - _STOP_TIMEOUT_SECONDS:
                 self._cancelled_at = time.monotonic()
-                launcher.cancel_run(run, is_overdue=True)
+                try:
+                    launcher.cancel_run(run, is_overdue=True)
+                finally:
+                    self._revoke_access()
             return
         was_stopped = run.is_stop_requested
         self._revoke_access()
@@ -183,6 +189,12 @@ class StudyTrainer:
         level = logging.WARNING if is_failure else logging.INFO
         logger.log(level, "%s: the trainer has ended with exit code %s; see %s", self.name, exit_code, run.log_path)
 
+    def _stop_forbidden_run(self, reason: str) -> None:
+        try:
+            self.stop_run(reason)
+        finally:
+            self._revoke_access()
+
     def _compute_restart_delay(self) -> float:
         return min(2.0 ** min(self._failure_count, 64), _MAX_RESTART_DELAY_SECONDS)
 
@@ -192,7 +204,11 @@ class StudyTrainer:
     def _record_status(self, status: dict[str, Any]) -> None:
         """A merged update, the finish, other code or a revocation resets the failures."""
         previous, code, approvals = self._status or status, status["code"], ApprovalStore(self._root)
-        self._revoked_at = approvals.read_revocation_time(parse_description(code)) if code else None
+        if code and approvals.find_prohibition(parse_description(code)):
+            # The peer may not have read the decision yet.
+            code["is_approved"] = False
+        is_approved = code and code["is_approved"]
+        self._revoked_at = approvals.read_revocation_time(parse_description(code)) if is_approved else None
         self._status, self._is_status_fresh = status, True
         is_runnable = code is not None and code["is_approved"] and code["hash"] == (previous["code"] or {}).get("hash")
         has_just_finished = status["state"] == "finished" != previous["state"]

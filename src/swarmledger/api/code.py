@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
 from aiohttp import web
@@ -11,12 +11,12 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response, get_view
 from swarmledger.api.rounds import read_body
 from swarmledger.archive.file_store import MissingFileError
-from swarmledger.code.approvals import ApprovalStore
-from swarmledger.errors import RequestError, SwarmLedgerError
+from swarmledger.code.approvals import PROHIBITIONS, ApprovalStore
+from swarmledger.errors import RequestError
 from swarmledger.ledger.code import compute_code_hash, find_author, find_proposed_code, get_signature_scope
 from swarmledger.ledger.history import History
 from swarmledger.ledger.settings import MAX_CODE_ARCHIVE_BYTES, StudyCode
-from swarmledger.ledger.shared_files import FileId, get_archive_id
+from swarmledger.ledger.shared_files import FileId, get_archive_id, list_earlier_codes
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.peer.file_copies import wait_for_copies
 from swarmledger.peer.peer import Peer
@@ -38,22 +38,23 @@ class ApprovalReader:
         self._peer = peer
         self._store = ApprovalStore(site)
         self._lock = asyncio.Lock()
-        self._error: str | None = None
+        self._errors: set[str] = set()
 
-    async def read_approvals(self) -> None:
+    async def read_approvals(self, other_codes: Sequence[StudyCode] = ()) -> None:
+        """Read the decisions about the code in effect, the proposed code and `other_codes`."""
         peer = self._peer
         async with self._lock:
-            codes, name = [code for _, code in _list_codes(peer)], peer.history.state.settings.name
+            codes, name = [*(code for _, code in _list_codes(peer)), *other_codes], peer.history.state.settings.name
             scope = _get_scope(peer.history)
-            try:
-                peer.code_approvals = await peer.runtime.run_blocking(
-                    lambda: {code: self._store.read_approval(code, scope, name) for code in codes}
-                )
-                self._error = None
-            except (SwarmLedgerError, OSError) as error:
-                if self._error != str(error):
-                    logger.error("no code counts as approved: %s", error)
-                peer.code_approvals, self._error = {}, str(error)
+            results = await peer.runtime.run_blocking(
+                lambda: {code: self._store.read_approval(code, scope, name) for code in codes}
+            )
+            peer.code_approvals = {code: approval for code, (approval, _) in results.items()}
+            peer.code_prohibitions = {code: PROHIBITIONS.get(item) for code, item in peer.code_approvals.items()}
+            errors = {error for _, error in results.values() if error}
+            for error in errors - self._errors:
+                logger.error("cannot determine whether this site permits the code: %s", error)
+            self._errors = errors
 
     async def follow_approvals(self, application: web.Application) -> AsyncIterator[None]:
         if self._peer.history.state.settings.code:
@@ -94,11 +95,14 @@ def describe_code(view: PeerView, code: StudyCode) -> dict[str, Any]:
 
 async def get_code(request: web.Request) -> web.Response:
     """Unlike a status, this reads the site's decisions first."""
-    await request.app[APPROVAL_READER].read_approvals()
+    earlier_codes = list_earlier_codes(request.app[PEER].history)
+    await request.app[APPROVAL_READER].read_approvals(earlier_codes)
     view, codes = get_view(request), _list_codes(request.app[PEER])
     proposals = [{"proposal_id": key.hex(), **describe_code(view, code)} for key, code in codes if key]
-    code = view.state.settings.code
-    return create_json_response({"code": code and describe_code(view, code), "proposals": proposals})
+    code, earlier = view.state.settings.code, [describe_code(view, item) for item in earlier_codes]
+    return create_json_response(
+        {"code": code and describe_code(view, code), "proposals": proposals, "earlier": earlier}
+    )
 
 
 async def get_archive(request: web.Request) -> web.Response:

@@ -214,12 +214,12 @@ async def get_metrics(request: web.Request) -> web.Response:
 
 
 async def get_dashboard_data(request: web.Request) -> web.Response:
-    """The site's read.token may read every study, so the page gets their read tokens for its links."""
+    """The site's read.token may read every study, so the page gets a token for its link to each."""
     supervisor, studies = request.app[SUPERVISOR], []
     for study in supervisor.describe_studies():
         if runner := supervisor.runners.get(study["name"]):
             await runner.update_scores()
-            study |= {"scores": runner.get_summary().scores, "read_token": runner.endpoint.read_token}
+            study |= {"scores": runner.get_summary().scores, "read_token": runner.endpoint.link_token}
         studies.append(study)
     name, status = supervisor.root.history.state.settings.name, _describe_status(request)
     return create_json_response({"name": name, "version": SOFTWARE_VERSION, "status": status, "studies": studies})

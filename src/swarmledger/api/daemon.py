@@ -19,7 +19,10 @@ from swarmledger.errors import RestartRequiredError, SwarmLedgerError
 from swarmledger.site.backups import record_site_path
 from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site
+from swarmledger.site.permissions import check_restored_permissions
 from swarmledger.site.studies import list_study_paths, mark_restored
+from swarmledger.storage.disk import LocalDisk
+from swarmledger.storage.last_vote import is_original_directory
 from swarmledger.transport.native_connection import find_fallback_reason
 
 logger = logging.getLogger(__name__)
@@ -45,6 +48,8 @@ def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> Non
             # Each study has its own connection to each member.
             _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
             resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+        is_data_copy = not is_original_directory(LocalDisk(site.data_path, read_only=True))
+        check_restored_permissions(site, is_restored=is_restored, is_data_copy=is_data_copy)
         for path in list_study_paths(site) if is_restored else ():
             mark_restored(path)
         uvloop.run(_run_until_signal(site, is_restored, local_peer_count))

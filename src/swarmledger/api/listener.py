@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import functools
 import hashlib
+import hmac
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
@@ -25,6 +26,7 @@ from swarmledger.api.server import create_error_response
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.site import tokens
 from swarmledger.site.directory import Site
+from swarmledger.site.permissions import SUSPENSION_CAUSE
 from swarmledger.transport.sockets import bind_setting
 
 # Two tables of 32 metrics with percent-encoded names fit in the request line.
@@ -39,6 +41,8 @@ class StudyEndpoint:
     def __init__(self, site: Site, wait_for_peer: Callable[[web.BaseRequest], Awaitable[None]] | None) -> None:
         """`wait_for_peer` precedes each request, and raises a RequestError that says why the peer does not run."""
         self.api_token, self.read_token = site.read_api_token(), site.read_read_token()
+        self.link_token: str | None = None
+        """For a consortium's study, the token with which the site's dashboard links to it."""
         self.model_bytes = 0
         self._study_name = site.path.name if site.config.is_consortium_study else ""
         self._wait_for_peer = wait_for_peer
@@ -105,6 +109,9 @@ class ApiListener:
     ) -> Iterator[StudyEndpoint]:
         endpoint = StudyEndpoint(site, wait_for_peer)
         roles = {endpoint.read_token: Role.READER, endpoint.api_token: Role.OPERATOR}
+        if site.config.is_consortium_study:
+            endpoint.link_token = _derive_link_token(self._endpoints[None], endpoint)
+            roles[endpoint.link_token] = Role.READER
         permissions = {hashlib.sha256(token.encode()).digest(): (endpoint, role) for token, role in roles.items()}
         if permissions.keys() & self._permissions.keys():
             raise SwarmLedgerError(f"{site.path} has a token of another study; write new random text into that file")
@@ -173,11 +180,13 @@ class ApiListener:
 
     async def _dispatch_trainer_request(self, request: web.BaseRequest, record_path: Path) -> web.StreamResponse:
         try:
-            record = await asyncio.to_thread(tokens.read_record, record_path)
+            record, is_suspended = await asyncio.to_thread(self._read_trainer_record, record_path)
         except OSError as error:
             return create_error_response("internal_error", f"cannot read {record_path.parent}: {error.strerror}")
         if record is None:
             return await self._endpoints[None].handle_request(request)
+        if is_suspended:
+            return create_error_response("unauthorized", f"the token is suspended: {SUSPENSION_CAUSE}")
         if (endpoint := self._endpoints.get(record.study)) is None:
             return create_error_response("recovering", f"the study {record.study!r} does not run at this site")
         ROLE.set(Role.TRAINER)
@@ -186,6 +195,16 @@ class ApiListener:
             return await endpoint.handle_request(request)
         finally:
             watcher.cancel()
+
+    def _read_trainer_record(self, record_path: Path) -> tuple[tokens.TokenRecord | None, bool]:
+        """Also return whether the token is suspended."""
+        record = tokens.read_record(record_path)
+        return record, record is not None and tokens.is_suspended(self._site.path, record)
+
+
+def _derive_link_token(root: StudyEndpoint, study: StudyEndpoint) -> str:
+    """Either token of `root` obtains the result, so a change of either invalidates it. It reveals none of the three."""
+    return hmac.new(f"{root.api_token}\n{root.read_token}".encode(), study.read_token.encode(), "sha256").hexdigest()
 
 
 async def _abort_after_revocation(request: web.BaseRequest, record_path: Path) -> None:

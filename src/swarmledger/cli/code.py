@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import re
 import shlex
 import time
 from collections.abc import Sequence
@@ -11,10 +12,12 @@ from typing import Any, NamedTuple
 import click
 import msgspec
 
+from swarmledger.agent.permission import CURRENT_STATES
+from swarmledger.agent.revocation import stop_revoked_runs
 from swarmledger.cli.options import DIRECTORY, json_option
 from swarmledger.cli.output import print_fields, print_json, print_line, print_result, print_table
 from swarmledger.cli.proposal_output import print_proposal
-from swarmledger.client.http import ApiConnection, HttpStatusError, PeerUnreachableError
+from swarmledger.client.http import ApiConnection, HttpStatusError
 from swarmledger.code.approvals import ApprovalStore, CodeDecision
 from swarmledger.code.archive import CodeFiles, create_archive, hash_archive, parse_archive, write_files
 from swarmledger.code.difference import list_changes
@@ -22,20 +25,38 @@ from swarmledger.code.download import download_archive, parse_description
 from swarmledger.code.selection import read_installed_files, select_files
 from swarmledger.code_hash import CODE_HASH_VARIABLE
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.ledger.code import compute_code_hash, get_signature_scope, sign_code
+from swarmledger.ledger.code import compute_code_hash, find_code_hash, get_signature_scope, sign_code
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.settings import StudyCode, StudySettings
+from swarmledger.ledger.shared_files import list_earlier_codes
 from swarmledger.site.directory import DRAFT_NAME, Site, read_genesis
 from swarmledger.text import escape_text, format_approval, format_bytes, format_list
 
 _COPY_TIMEOUT_SECONDS = 600.0
 _PREFIX_LENGTH = 16
+_STATUS_TIMEOUT_SECONDS = 10.0
 
 study_argument = click.argument("study_directory", metavar="STUDY_DIR", type=DIRECTORY)
 code_argument = click.argument("code_directory", metavar="DIR", type=DIRECTORY)
 hash_option = click.option(
     "--hash", "hash_prefix", metavar="HASH", help="The code's hash or its start. Default: the code in effect."
 )
+
+
+class _Versions(NamedTuple):
+    current: dict[str, Any] | None
+    proposed: list[dict[str, Any]]
+    earlier: list[dict[str, Any]]
+
+    def index_by_hash(self) -> dict[str, dict[str, Any]]:
+        return {item["hash"]: item for item in [*self.earlier, *self.proposed, self.current] if item}
+
+
+class _LedgerCode(NamedTuple):
+    code: StudyCode | None
+    other_codes: list[StudyCode]
+    is_current: bool
+    """Whether `code` is known to be the code in effect."""
 
 
 class _Study(NamedTuple):
@@ -46,29 +67,29 @@ class _Study(NamedTuple):
     draft_settings: StudySettings | None
     """Those of a study that this site has approved, and that is not founded yet."""
 
-    def fetch_versions(self) -> tuple[dict[str, Any] | None, list[dict[str, Any]]]:
-        """Return the code in effect, and that of each open proposal. The peer also rereads the site's decisions."""
+    def fetch_versions(self) -> _Versions:
+        """The peer also rereads the site's decisions."""
         if self.draft_settings is not None:
             raise SwarmLedgerError(
                 f"the study {self.name!r} waits for approvals, and its code arrives when it starts; see `swarmledger "
                 "proposal list`"
             )
         response = self.connection.request_json("GET", "/v1/code")
-        return response["code"], response["proposals"]
+        return _Versions(response["code"], response["proposals"], response.get("earlier", []))
 
     def fetch_version(self, hash_prefix: str | None) -> dict[str, Any]:
-        current, proposed = self.fetch_versions()
-        if hash_prefix is None and current is not None:
-            return current
+        response = self.fetch_versions()
+        if hash_prefix is None and response.current is not None:
+            return response.current
         prefix = (hash_prefix or "").strip().lower()
-        versions = {item["hash"]: item for item in [*proposed, current] if item}
+        versions = response.index_by_hash()
         matches = [item for key, item in versions.items() if key.startswith(prefix)]
         if len(matches) == 1 and hash_prefix != "":
             return matches[0]
         if not versions:
             raise SwarmLedgerError(f"the study {self.name!r} has no code; see `swarmledger code propose`")
         hashes = format_list([key[:_PREFIX_LENGTH] for key in versions])
-        raise SwarmLedgerError(f"--hash must select one version of the code that is in effect or proposed: {hashes}")
+        raise SwarmLedgerError(f"--hash must select one version of the study's code: {hashes}")
 
 
 @click.group("code")
@@ -101,7 +122,7 @@ def show_code(study_directory: Path, hash_prefix: str | None, output_directory: 
             for path, file in files.items()
         ],
         "difference": _describe_difference(study, code, files),
-        "proposals": study.fetch_versions()[1],
+        "proposals": study.fetch_versions().proposed,
         "output_directory": output_directory and str(output_directory),
     }
     study.approvals.record_review(code, study.name)
@@ -138,19 +159,32 @@ def approve_code(study_directory: Path, hash_prefix: str | None, as_json: bool) 
 @hash_option
 @json_option
 def revoke_code(study_directory: Path, hash_prefix: str | None, as_json: bool) -> None:
-    """Forbid the code in every study of this site, also if its author is trusted. The peer may be stopped."""
+    """Forbid the code in every study of this site, also if its author is trusted, and wait until its trainers end.
+
+    The peer and the agent may be stopped.
+    """
     study = _open_study(study_directory)
-    code = _find_approved_code(study, hash_prefix) or _find_revocable_code(study, hash_prefix)
-    study.approvals.revoke_code(code, study.name)
-    _notify_peer(study)
-    result = {"hash": compute_code_hash(code).hex(), "approval": "revoked", "is_approved": False}
-    print_result(result, as_json, f"This site no longer runs the code {result['hash']}.")
+    code_hash, code = _select_revocable_code(study, hash_prefix)
+    try:
+        if code is None:
+            click.echo(f"This site knows no code with the hash {code_hash}; check it for typing errors.", err=True)
+            study.approvals.revoke_hash(code_hash)
+        else:
+            study.approvals.revoke_code(code, study.name)
+        versions = _notify_peer(study)
+        if code_hash in versions and versions[code_hash]["approval"] != "revoked":
+            raise SwarmLedgerError(f"the running peer does not read the decisions in {study.site.root_path.absolute()}")
+        stop_revoked_runs(Site(study.site.root_path), code_hash)
+    except (SwarmLedgerError, OSError) as error:
+        raise SwarmLedgerError(f"the code {code_hash} may still run: {error}") from error
+    result = {"hash": code_hash, "approval": "revoked", "is_approved": False}
+    print_result(result, as_json, f"This site no longer runs the code {code_hash}.")
 
 
 @code_command.command("propose")
 @study_argument
 @code_argument
-@click.option("--command", "command_line", metavar="TEXT", help="What the agent runs. Default: the command in effect.")
+@click.option("--command", "command_line", metavar="TEXT", help="Default: the command in effect, if approved here.")
 @json_option
 def propose_code(study_directory: Path, code_directory: Path, command_line: str | None, as_json: bool) -> None:
     """Propose the files of DIR as the study's code from a round boundary on, and approve them at this site.
@@ -158,9 +192,10 @@ def propose_code(study_directory: Path, code_directory: Path, command_line: str 
     It returns once a majority of the members stores them.
     """
     study = _open_study(study_directory)
-    current, proposed = study.fetch_versions()
-    archive = pack_directory(code_directory, study.site)
-    code = StudyCode(_choose_command(command_line, current), hash_archive(archive), len(archive))
+    current, proposed, _ = study.fetch_versions()
+    command, archive = _choose_command(command_line, current), pack_directory(code_directory, study.site)
+    click.echo(escape_text(f"They run it with: {shlex.join(command)}"), err=True)
+    code = StudyCode(command, hash_archive(archive), len(archive))
     code_hash, path = compute_code_hash(code).hex(), f"/v1/code/archives/{code.archive_hash}"
     with study.connection.open_response("PUT", path, {"Content-Length": str(len(archive))}, [archive]):
         pass
@@ -221,14 +256,21 @@ def _open_study(study_directory: Path) -> _Study:
 
 
 def _fetch_reviewed_code(study: _Study, hash_prefix: str | None) -> tuple[StudyCode, bytes]:
-    """Return the code and its archive. Without a hash, refuse code that has replaced the reviewed one."""
+    """Return the code and its archive, if the operator has typed its hash or seen it, or has approved its study."""
     version = study.fetch_version(hash_prefix)
-    reviewed_hash = study.approvals.read_reviewed_hash(study.name)
-    if hash_prefix is None and reviewed_hash not in (None, version["hash"]) and not version["is_approved"]:
-        raise SwarmLedgerError(
-            f"the study's code is {version['hash'][:_PREFIX_LENGTH]}, but this site has last shown or approved "
-            f"{str(reviewed_hash)[:_PREFIX_LENGTH]}; review it again with `swarmledger code show`"
-        )
+    if reviewed_hash := study.approvals.read_reviewed_hash(study.name):
+        expected_hashes: set[str | None] = {reviewed_hash}
+    else:
+        expected_hashes = {find_code_hash(study.site.read_genesis().settings), *study.approvals.list_reviewed_hashes()}
+    # Another member could construct code whose hash has a shorter prefix.
+    is_typed = len((hash_prefix or "").strip()) >= _PREFIX_LENGTH
+    if not (is_typed or version["hash"] in expected_hashes or version["is_approved"]):
+        prefix = version["hash"][:_PREFIX_LENGTH]
+        if reviewed_hash:
+            cause = f"has last shown or approved {reviewed_hash[:_PREFIX_LENGTH]}; review it again"
+        else:
+            cause = "has not shown it; review it"
+        raise SwarmLedgerError(f"the code is {prefix}, but this site {cause} with `swarmledger code show`")
     code = parse_description(version)
     parse_archive(archive := download_archive(study.connection, code))
     return code, archive
@@ -242,35 +284,75 @@ def _select_code(study: _Study, settings: StudySettings, hash_prefix: str | None
     return code
 
 
-def _notify_peer(study: _Study) -> None:
-    """A peer that is stopped reads the decision when it starts, and any other within seconds."""
+def _notify_peer(study: _Study) -> dict[str, dict[str, Any]]:
+    """Return its versions by hash. A stopped peer reads the decision when it starts, and any other within seconds."""
     try:
-        study.fetch_versions()
+        return study.fetch_versions().index_by_hash()
     except SwarmLedgerError:
-        return
+        return {}
 
 
-def _find_approved_code(study: _Study, hash_prefix: str | None) -> StudyCode | None:
-    """An earlier version stays approved until it is revoked, and a majority could return to it."""
-    prefix = (hash_prefix or "").strip().lower()
-    codes = [item.code for item in study.approvals.list_decisions()] if prefix else []
-    matches = [code for code in codes if compute_code_hash(code).hex().startswith(prefix)]
-    return matches[0] if len(matches) == 1 else None
+def _select_revocable_code(study: _Study, hash_prefix: str | None) -> tuple[str, StudyCode | None]:
+    """Return the hash and the code, which is None if the site does not know the full hash `hash_prefix`."""
+    decisions, prefix = study.approvals.list_decisions(), (hash_prefix or "").strip().lower()
+    codes = {compute_code_hash(item.code).hex(): item.code for item in decisions}
+    if prefix in codes:
+        return prefix, codes[prefix]
+    if study.draft_settings is not None:
+        ledger = _LedgerCode(study.draft_settings.code, [], is_current=True)
+    else:
+        ledger = _fetch_ledger_code(study) or _read_ledger_code(study.site)
+    codes |= {compute_code_hash(code).hex(): code for code in [ledger.code, *ledger.other_codes] if code}
+    if hash_prefix is not None:
+        if re.fullmatch("[0-9a-f]{64}", prefix):
+            return prefix, codes.get(prefix)
+        if prefix and len(matches := [key for key in codes if key.startswith(prefix)]) == 1:
+            return matches[0], codes[matches[0]]
+        cause = "--hash must be a full hash, or select one version"
+    elif ledger.code is not None and (ledger.is_current or _is_only_permitted_code(study, ledger.code)):
+        return compute_code_hash(ledger.code).hex(), ledger.code
+    elif ledger.is_current:
+        cause = f"the study {study.name!r} has no code in effect; pass --hash"
+    else:
+        cause = "this site's ledger may be outdated, so the code in effect is unknown; pass --hash"
+    study_names = {compute_code_hash(item.code).hex(): item.study_name for item in decisions}
+    hashes = ", ".join(f"{key[:_PREFIX_LENGTH]} ({study_names.get(key, study.name)})" for key in codes)
+    raise SwarmLedgerError(f"{cause}; this site knows {hashes or 'no code'}")
 
 
-def _find_revocable_code(study: _Study, hash_prefix: str | None) -> StudyCode:
+def _fetch_ledger_code(study: _Study) -> _LedgerCode | None:
+    """Return None unless the peer runs the study, and has caught up."""
+    with contextlib.suppress(SwarmLedgerError):
+        status = study.connection.request_json("GET", "/v1/status", None, _STATUS_TIMEOUT_SECONDS)
+        if status["state"] in CURRENT_STATES:
+            versions = study.fetch_versions()
+            other_codes = list(map(parse_description, versions.index_by_hash().values()))
+            return _LedgerCode(parse_description(versions.current) if versions.current else None, other_codes, True)
+    return None
+
+
+def _read_ledger_code(site: Site) -> _LedgerCode:
     from swarmledger.site.reader import SiteReader
 
-    if study.draft_settings is not None:
-        return _select_code(study, study.draft_settings, hash_prefix)
-    try:
-        return parse_description(study.fetch_version(hash_prefix))
-    except (PeerUnreachableError, HttpStatusError):
-        with SiteReader(study.site) as reader:
-            return _select_code(study, reader.history.state.settings, hash_prefix)
+    with contextlib.suppress(SwarmLedgerError, OSError), SiteReader(site) as reader:
+        reader.check_database()
+        return _LedgerCode(reader.history.state.settings.code, list_earlier_codes(reader.history), is_current=False)
+    return _LedgerCode(None, list(filter(None, [site.read_genesis().settings.code])), is_current=False)
+
+
+def _is_only_permitted_code(study: _Study, code: StudyCode) -> bool:
+    """If so, no other code can run here, whichever changes the site's ledger lacks."""
+    hashes = {compute_code_hash(item.code).hex() for item in study.approvals.list_decisions() if item.is_approved}
+    has_other_code = {*hashes, study.approvals.read_reviewed_hash(study.name)} - {None, compute_code_hash(code).hex()}
+    return not has_other_code and not study.approvals.read_trusted_authors()
 
 
 def _choose_command(command_line: str | None, current: dict[str, Any] | None) -> tuple[str, ...]:
+    if command_line is None and current and not current["is_approved"]:
+        raise SwarmLedgerError(
+            f"pass --command, because the command in effect is {format_approval(current['approval'])}: "
+            f"{shlex.join(current['command'])}"
+        )
     try:
         command = shlex.split(command_line) if command_line is not None else current and current["command"]
     except ValueError as error:

@@ -21,6 +21,7 @@ _MODULE_BY_COMMAND = {
     "status": "peer",
     "dashboard": "peer",
     "confirm-disk": "peer",
+    "confirm-permissions": "permissions",
     "end-training": "peer",
     "doctor": "doctor",
     "log": "records",

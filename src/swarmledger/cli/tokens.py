@@ -3,12 +3,11 @@
 from pathlib import Path
 
 import click
-import msgspec
 
 from swarmledger.cli.options import OUTPUT_FILE, json_option, site_argument
 from swarmledger.cli.output import print_json, print_line, print_result, print_table
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.site import tokens
+from swarmledger.site import permissions, tokens
 from swarmledger.site.directory import Site
 
 
@@ -31,7 +30,7 @@ def create_command(site_directory: Path, role: str, output_path: Path, name: str
     site.check_output_path(output_path)
     label = (name or output_path.name).encode(errors="replace").decode()
     record = tokens.create_token(site, label, output_path)
-    document = msgspec.to_builtins(record) | {"output": str(output_path)}
+    document = tokens.describe_token(record) | {"output": str(output_path)}
     print_result(document, as_json, f"Wrote the token {record.token_id} to {output_path}.")
 
 
@@ -40,11 +39,14 @@ def create_command(site_directory: Path, role: str, output_path: Path, name: str
 @json_option
 def list_command(site_directory: Path, as_json: bool) -> None:
     """List the valid tokens. At a consortium's site, it covers every study."""
-    records = list(tokens.list_tokens(Site(site_directory)).values())
+    records = tokens.list_tokens(site := Site(site_directory)).values()
+    if count := sum(tokens.is_suspended(site.root_path, record) for record in records):
+        click.echo(f"{count} of these tokens are suspended: {permissions.SUSPENSION_CAUSE}", err=True)
+    documents = list(map(tokens.describe_token, records))
     if as_json:
-        print_json({"tokens": msgspec.to_builtins(records)})
+        print_json({"tokens": documents})
     elif records:
-        print_table([tokens.TokenRecord.__struct_fields__, *map(msgspec.structs.astuple, records)])
+        print_table([list(documents[0]), *(list(item.values()) for item in documents)])
     else:
         print_line("There are no trainers' tokens.")
 
@@ -56,4 +58,4 @@ def list_command(site_directory: Path, as_json: bool) -> None:
 def revoke_command(site_directory: Path, selector: str, as_json: bool) -> None:
     """Revoke a token, by its name or a prefix of its ID. Its open requests end within seconds."""
     record = tokens.revoke_token(Site(site_directory), selector)
-    print_result(msgspec.to_builtins(record), as_json, f"Revoked the token {record.token_id}.")
+    print_result(tokens.describe_token(record), as_json, f"Revoked the token {record.token_id}.")

@@ -4,7 +4,9 @@ A decision names a code hash, so it holds in all of the site's studies. An appro
 the next review compares with.
 """
 
+import contextlib
 import datetime
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -16,9 +18,16 @@ from swarmledger.files import PUBLIC_MODE, SECRET_MODE, sync_directory, write_fi
 from swarmledger.ledger.code import compute_code_hash, find_author
 from swarmledger.ledger.settings import StudyCode
 from swarmledger.ledger.signing import format_fingerprint
+from swarmledger.site import permissions
 from swarmledger.site.directory import CODE_APPROVALS_NAME, Site
 
-Approval = Literal["approved", "trusted", "revoked", "none"]
+Approval = Literal["approved", "trusted", "revoked", "suspended", "unreadable", "none"]
+PROHIBITIONS: dict[str, str] = {
+    "revoked": "this site has revoked the study's code; `swarmledger code approve` permits it again",
+    "suspended": f"this site's approval of the study's code is suspended: {permissions.SUSPENSION_CAUSE}",
+    "unreadable": "this site cannot read its decision about the study's code, which may be a revocation; see its log",
+}
+"""The approvals that forbid the code to every trainer, also one that is started by hand, and why."""
 
 
 class CodeDecision(msgspec.Struct, frozen=True):
@@ -28,38 +37,70 @@ class CodeDecision(msgspec.Struct, frozen=True):
     decided_at: datetime.datetime
     revoked_at: datetime.datetime | None = None
     """The last revocation, which a later approval keeps."""
+    suspension_id: str | None = None
+    """See `site/permissions.py`."""
 
 
 class ApprovalStore:
     def __init__(self, site: Site) -> None:
         """`site` may be a study of a consortium's site."""
-        self._root_path = site.root_path
-        self._directory = site.root_path / CODE_APPROVALS_NAME
+        self._root_path = site.require_root_path()
+        self._directory = self._root_path / CODE_APPROVALS_NAME
 
-    def read_approval(self, code: StudyCode, scope: bytes, study_name: str) -> Approval:
-        """A decision overrides the trust in the author. This reads peer.toml, so a change there needs no restart."""
-        if (decision := self._read_decision(self._get_decision_path(code))) is not None:
-            return "approved" if decision.is_approved else "revoked"
-        author, trusted = find_author(code, scope, study_name), Site(self._root_path).config.trusted_code_authors
-        return "trusted" if author and format_fingerprint(author) in (trusted or ()) else "none"
+    def read_approval(self, code: StudyCode, scope: bytes, study_name: str) -> tuple[Approval, str | None]:
+        """Also return any error that has determined the result. A decision overrides the trust in the author."""
+        try:
+            if (approval := self._read_decided_approval(code)) is not None:
+                return approval, None
+            is_trust_suspended = permissions.is_suspended(self._root_path, None)
+        except (SwarmLedgerError, OSError) as error:
+            return "unreadable", str(error)
+        if (author := find_author(code, scope, study_name)) is None:
+            return "none", None
+        try:
+            if format_fingerprint(author) not in self.read_trusted_authors():
+                return "none", None
+        except (SwarmLedgerError, OSError) as error:
+            return "none", str(error)
+        return "suspended" if is_trust_suspended else "trusted", None
+
+    def find_prohibition(self, code: StudyCode) -> str | None:
+        """Return why a decision forbids `code`, if one does."""
+        return PROHIBITIONS.get(self.read_approval(code, b"", "")[0])
+
+    def read_trusted_authors(self) -> Sequence[str]:
+        """This reads peer.toml, so a change there needs no restart."""
+        return Site(self._root_path).config.trusted_code_authors or ()
 
     def approve_code(self, code: StudyCode, archive: bytes | None, study_name: str) -> None:
         """A study that is not founded yet has no `archive` at this site."""
         if archive is not None:
             self._write_file(self._get_archive_path(code), archive)
         self._write_decision(code, study_name, is_approved=True)
+        self._get_revocation_path(compute_code_hash(code).hex()).unlink(missing_ok=True)
+        sync_directory(self._directory)
         self.record_review(code, study_name)
 
     def revoke_code(self, code: StudyCode, study_name: str) -> None:
         self._write_decision(code, study_name, is_approved=False)
+        permissions.record_revocation(self._root_path)
+
+    def revoke_hash(self, code_hash: str) -> None:
+        """Revoke code of which this site knows only the hash."""
+        self._write_file(self._get_revocation_path(code_hash), b"")
+        permissions.record_revocation(self._root_path)
 
     def read_revocation_time(self, code: StudyCode) -> datetime.datetime | None:
         decision = self._read_decision(self._get_decision_path(code))
         return decision.revoked_at if decision else None
 
     def list_decisions(self) -> list[CodeDecision]:
-        """The oldest is first."""
-        decisions = filter(None, map(self._read_decision, self._directory.glob("*.json")))
+        """The oldest is first. An unreadable one permits nothing, and is omitted."""
+        decisions = []
+        for path in self._directory.glob("*.json"):
+            with contextlib.suppress(SwarmLedgerError, OSError):
+                if (decision := self._read_decision(path)) is not None:
+                    decisions.append(decision)
         return sorted(decisions, key=lambda decision: decision.decided_at)
 
     def read_archive(self, code: StudyCode) -> bytes | None:
@@ -77,11 +118,18 @@ class ApprovalStore:
         except FileNotFoundError:
             return None
 
+    def list_reviewed_hashes(self) -> set[str]:
+        """Return the result of `read_reviewed_hash` for every study of the site."""
+        return {path.read_text(errors="replace") for path in self._directory.glob("*.review")}
+
     def record_review(self, code: StudyCode, study_name: str) -> None:
         self._write_file(self._get_review_path(study_name), compute_code_hash(code).hex().encode())
 
     def _get_decision_path(self, code: StudyCode) -> Path:
         return self._directory / f"{compute_code_hash(code).hex()}.json"
+
+    def _get_revocation_path(self, code_hash: str) -> Path:
+        return self._directory / f"{code_hash}.revoked"
 
     def _get_archive_path(self, code: StudyCode) -> Path:
         return self._directory / f"{code.archive_hash}.tar"
@@ -89,6 +137,17 @@ class ApprovalStore:
     def _get_review_path(self, study_name: str) -> Path:
         """The name of a standalone study may be no file name."""
         return self._directory / f"{hash_archive(study_name.encode())}.review"
+
+    def _read_decided_approval(self, code: StudyCode) -> Approval | None:
+        if self._directory.is_symlink() and not self._directory.exists():
+            raise SwarmLedgerError(f"{self._directory} is a link to a missing directory")
+        if self._get_revocation_path(compute_code_hash(code).hex()).exists():
+            return "revoked"
+        if (decision := self._read_decision(self._get_decision_path(code))) is None:
+            return None
+        if not decision.is_approved:
+            return "revoked"
+        return "suspended" if permissions.is_suspended(self._root_path, decision.suspension_id) else "approved"
 
     def _read_decision(self, path: Path) -> CodeDecision | None:
         """A damaged file is an error, because it may have been a revocation."""
@@ -104,8 +163,10 @@ class ApprovalStore:
 
     def _write_decision(self, code: StudyCode, study_name: str, *, is_approved: bool) -> None:
         now = datetime.datetime.now(datetime.UTC)
-        revoked_at = self.read_revocation_time(code) if is_approved else now
-        decision = CodeDecision(code, is_approved, study_name, now, revoked_at)
+        is_revoked = not is_approved or self._get_revocation_path(compute_code_hash(code).hex()).exists()
+        revoked_at = now if is_revoked else self.read_revocation_time(code)
+        suspension_id = permissions.read_suspension_id(self._root_path) if is_approved else None
+        decision = CodeDecision(code, is_approved, study_name, now, revoked_at, suspension_id)
         self._write_file(self._get_decision_path(code), msgspec.json.format(msgspec.json.encode(decision)) + b"\n")
 
     def _write_file(self, path: Path, content: bytes) -> None:

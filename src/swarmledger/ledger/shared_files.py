@@ -39,6 +39,12 @@ def list_settings_files(settings: StudySettings) -> list[FileId]:
     return [] if settings.code is None else [get_archive_id(settings.code)]
 
 
+def list_earlier_codes(history: History) -> list[StudyCode]:
+    """Return the versions that the study has replaced, the oldest first."""
+    codes = dict.fromkeys(history.get_settings(round_number).code for round_number in history.settings_rounds)
+    return [code for code in codes if code and code != history.state.settings.code]
+
+
 class FileIndex:
     """The files that a member must store."""
 

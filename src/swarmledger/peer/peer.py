@@ -208,6 +208,8 @@ class Peer:
             context.get_time,
         )
         self.get_neighbors = self._link_maintenance.get_neighbors
+        self.code_prohibitions: Mapping[StudyCode, str | None] = {}
+        """Why this site takes no update of each code, or None if it does."""
         self.code_approvals: Mapping[StudyCode, str] = {}
         """The site's decisions, which the API reads from its files. They only appear in the status."""
         self.serve_consortium: ConsortiumHandler | None = None
@@ -389,8 +391,8 @@ class Peer:
 
     def find_unmet_requirement(self) -> str | None:
         """Return why this site takes no update from its trainer in the open round, or None if it does."""
-        if (code := self.history.state.settings.code) and self.code_approvals.get(code) == "revoked":
-            return "this site has revoked the study's code; `swarmledger code approve` permits it again"
+        if (code := self.history.state.settings.code) and (cause := self.code_prohibitions.get(code)):
+            return cause
         if self.config.require_secure_aggregation is None and self.consent.is_missing(self.key):
             return (
                 "the study has turned secure_aggregation off without this site's approval; to send unmasked updates, "

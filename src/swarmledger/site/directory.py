@@ -41,6 +41,7 @@ DATA_NAME = "data"
 STUDIES_NAME = "studies"
 TOKENS_NAME = "tokens"
 CODE_APPROVALS_NAME = "code-approvals"
+PERMISSIONS_NAME = "permissions.json"
 AGENT_CONFIG_NAME = "agent.toml"
 AGENT_LOCK_NAME = "agent.lock"
 # The files that only the directory of a consortium's study has.
@@ -63,13 +64,25 @@ class Site:
         if not self.config_path.exists():
             raise SwarmLedgerError(f"{path} is not a site directory: it has no {CONFIG_NAME}; see `swarmledger init`")
         self.config = read_toml(self.config_path, parse_config)
-        self.root_path = Path(os.path.normpath(path / "../..")) if self.config.is_consortium_study else path
+        self.canonical_path = _find_canonical_path(path) if self.config.is_consortium_study else path
+        """For a study of a consortium, SITE/studies/NAME, or None if `path` does not lead to its site."""
+        root_path = Path(os.path.normpath((self.canonical_path or path) / "../.."))
+        self.root_path = root_path if self.config.is_consortium_study else path
         """The directory that has the site's key and settings."""
         self.identity_key_path = self.root_path / IDENTITY_KEY_NAME
         if self.config_path.stat().st_mode & stat.S_IROTH & ~self.config.get_file_mode():
             raise SwarmLedgerError(
                 f"{self.config_path} holds the proxy's credentials, and every user can read it; run `chmod 600` on it"
             )
+
+    def require_root_path(self) -> Path:
+        """Return `root_path`, for a file that takes effect only if the site's peer and agent read it."""
+        if self.canonical_path is None:
+            raise SwarmLedgerError(
+                f"cannot find the site of the study directory {self.path.absolute()}, which a link may have hidden; "
+                f"pass it as SITE_DIR/{STUDIES_NAME}/NAME"
+            )
+        return self.root_path
 
     def read_private_key(self) -> bytes:
         """Return the 32-byte Ed25519 seed."""
@@ -165,7 +178,7 @@ class Site:
     def check_output_path(self, path: Path) -> None:
         """Refuse an output file that would replace a part of this site."""
         local_names = TOKENS_NAME, CODE_APPROVALS_NAME, AGENT_CONFIG_NAME, AGENT_LOCK_NAME, _SEEDS_NAME, _LOCK_NAME
-        names = *_FILE_NAMES, DATA_NAME, *local_names
+        names = *_FILE_NAMES, DATA_NAME, PERMISSIONS_NAME, *local_names
         study_names = *names, DRAFT_NAME, SUSPENSION_NAME, RESTORED_NAME, DELETED_NAME
         study_paths = {config_path.parent for config_path in self.root_path.glob(f"{STUDIES_NAME}/*/{CONFIG_NAME}")}
         own_paths = [parent / name for parent in {self.path, self.root_path} for name in names]
@@ -196,6 +209,20 @@ class Site:
             except OSError as error:
                 raise SwarmLedgerError(f"cannot lock {self.path / _LOCK_NAME}: {error.strerror}") from error
             yield
+
+
+def _find_canonical_path(study_path: Path) -> Path | None:
+    """The working directory has lost the links that led to it, which the shell's PWD still has."""
+    for candidate in (study_path, Path(os.environ.get("PWD", ""), study_path), os.path.realpath(study_path)):
+        path = Path(os.path.normpath(candidate))
+        with contextlib.suppress(OSError):
+            if (
+                path.parent.name == STUDIES_NAME
+                and path.samefile(study_path)
+                and (path.parents[1] / CONFIG_NAME).exists()
+            ):
+                return path
+    return None
 
 
 def read_genesis(path: Path) -> Genesis:

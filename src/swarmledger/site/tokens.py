@@ -10,29 +10,40 @@ import re
 import secrets
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import SECRET_MODE, encode_json, sync_directory, write_file
+from swarmledger.site import permissions
 from swarmledger.site.directory import TOKENS_NAME, Site
 
 TOKEN_PATTERN = re.compile(rb"trainer-[0-9a-f]{64}")
 _ID_LENGTH = 16
 
 
-class TokenRecord(msgspec.Struct, frozen=True):
+class TokenRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     token_id: str
     role: Literal["trainer"]
     study: str | None
     """The name of a consortium's study, or None at a standalone site."""
     name: str
     created_at: str
+    suspension_id: str | None = None
+    """See `site/permissions.py`."""
+
+
+def describe_token(record: TokenRecord) -> dict[str, Any]:
+    return {name: value for name, value in msgspec.structs.asdict(record).items() if name != "suspension_id"}
+
+
+def is_suspended(root_path: Path, record: TokenRecord) -> bool:
+    return permissions.is_suspended(root_path, record.suspension_id)
 
 
 def get_study_name(site: Site) -> str | None:
-    return Path(os.path.abspath(site.path)).name if site.config.is_consortium_study else None
+    return Path(os.path.abspath(site.canonical_path or site.path)).name if site.config.is_consortium_study else None
 
 
 def get_record_path(root_path: Path, token: bytes) -> Path | None:
@@ -53,10 +64,11 @@ def read_record(path: Path) -> TokenRecord | None:
 def create_token(site: Site, name: str, output_path: Path) -> TokenRecord:
     """Write a new trainer's token for the study of `site` to `output_path`, which must not exist."""
     token = f"trainer-{secrets.token_hex(32)}".encode()
-    path = get_record_path(site.root_path, token)
+    path = get_record_path(site.require_root_path(), token)
     assert path is not None
     created_at = datetime.now(UTC).isoformat(timespec="seconds")
-    record = TokenRecord(path.name[:_ID_LENGTH], "trainer", get_study_name(site), name, created_at)
+    suspension_id = permissions.read_suspension_id(site.root_path)
+    record = TokenRecord(path.name[:_ID_LENGTH], "trainer", get_study_name(site), name, created_at, suspension_id)
     write_file(output_path, token + b"\n", SECRET_MODE)
     path.parent.mkdir(exist_ok=True)
     sync_directory(site.root_path)
@@ -67,7 +79,7 @@ def create_token(site: Site, name: str, output_path: Path) -> TokenRecord:
 def list_tokens(site: Site) -> dict[Path, TokenRecord]:
     """Return the tokens of one study, or of all studies if `site` is a consortium's, in the order of creation."""
     study_name = get_study_name(site)
-    records = {path: read_record(path) for path in (site.root_path / TOKENS_NAME).glob("*.json")}
+    records = {path: read_record(path) for path in (site.require_root_path() / TOKENS_NAME).glob("*.json")}
     items = [(path, record) for path, record in records.items() if record and study_name in (None, record.study)]
     return dict(sorted(items, key=lambda item: (item[1].created_at, item[1].token_id)))
 
@@ -82,6 +94,10 @@ def revoke_token(site: Site, selector: str) -> TokenRecord:
             f"{len(paths)} tokens have the name or ID prefix {selector!r}, expected 1; see `swarmledger token list`"
         )
     delete_record(paths[0])
+    try:
+        permissions.record_revocation(site.root_path)
+    except SwarmLedgerError as error:
+        raise SwarmLedgerError(f"the token is revoked, but a restore could undo that undetected: {error}") from error
     return records[paths[0]]
 
 
