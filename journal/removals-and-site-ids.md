@@ -22,10 +22,9 @@ A site showed `removed` at its own commit, when the others might know only their
 | One peer has a later entry or decision | Built. It also releases a site that returns after its known members have left. |
 | One peer has seen the next phase 1 complete (`is_prepared`) | Built, for such a site in a paused study or a consortium. |
 
-The site stores the confirmed round before it shows `removed`, which answers the objection above: a restart needs no member. Three limits remain:
+The site stores the confirmed round before it shows `removed`, which answers the objection above: a restart needs no member. Two limits remain:
 
-- A removal in a study's last entry needs no confirmation, because the members may all be stopped. The manual has the operator check them.
-- Neither does a removal in a ledger of format 4 or earlier, because 0.4.0 stored none.
+- A removal in a ledger of format 4 or earlier needs no confirmation, because 0.4.0 stored none.
 - A site that stops while `leaving`, and then reaches no member, stays `leaving`. It cannot tell a finished study from a partition, and `members_unknown` says what to do.
 
 An evaluator counts in no majority, so it is `removed` at once.

@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from simulator.operators import apply_change
 from swarmledger.api.warnings.erasure import check_erasure
 from swarmledger.ledger.governance import RemoveMember, SetLifecycle
@@ -58,3 +60,41 @@ def test_notice_of_one_member_confirms_a_removal_from_a_paused_study():
         assert study.checker.state.position == (leaver.peer.history.state.round + 1, 0)
 
     assert_scenario_passes(run_scenario, 4)
+
+
+def test_site_that_the_last_round_removes_is_leaving_until_a_majority_has_that_round():
+    async def run_scenario(study):
+        await open_round(study)
+        leader = next(site for site in study.sites if site.peer.replica.election.led_ballot)
+        leaver, isolated = (site for site in study.sites if site is not leader)
+        await propose_at_sites(study, [leaver], RemoveMember(leaver.name, leaver.key))
+        await propose_at_sites(study, study.sites, SetLifecycle("finish"))
+        await wait_for_phase(study, "committed")
+        study.fabric.block_paths(paths := [(site.host, isolated.host) for site in (leader, leaver)])
+        await asyncio.sleep(10)
+        assert leaver.peer.history.state.is_finished and not isolated.peer.history.state.is_finished
+        assert get_peer_state(leaver.peer) == "leaving"
+        study.fabric.unblock_paths(paths)
+        await wait_until(study, lambda: get_peer_state(leaver.peer) == "removed", "the state `removed`")
+
+    assert_scenario_passes(run_scenario, 3, round_interval_seconds=20.0)
+
+
+@pytest.mark.parametrize(("member_count", "max_group_size"), [(4, 64), (16, 4)])
+@pytest.mark.parametrize("is_online", [False, True])
+def test_removal_in_the_last_round_is_confirmed(member_count, max_group_size, is_online):
+    async def run_scenario(study):
+        await open_round(study)
+        *members, leaver = study.sites
+        if not is_online:
+            leaver.stop_process(loses_power=False)
+        await propose_at_sites(study, members, RemoveMember(leaver.name, leaver.key))
+        await propose_at_sites(study, members, SetLifecycle("finish"))
+        await wait_until(study, lambda: study.checker.state.is_finished, "the finish")
+        assert study.checker.history.departures[leaver.key].round == study.checker.state.round
+        if not is_online:
+            await asyncio.sleep(30)
+            study.start_site(leaver)
+        await wait_until(study, lambda: leaver.peer and get_peer_state(leaver.peer) == "removed", "`removed`")
+
+    assert_scenario_passes(run_scenario, member_count, round_interval_seconds=20.0, max_group_size=max_group_size)

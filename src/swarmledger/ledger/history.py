@@ -235,11 +235,11 @@ class History:
     def find_pending_removal_round(self, key: Key, replicated_round: int) -> int | None:
         """Return the round that removed member `key`, unless it is `replicated_round` or needs no confirmation.
 
-        The members of a finished study may all be stopped. The release that removed a site from a study with an earlier
-        format stored no confirmation, and all members that the site knows may have left since.
+        The release that removed a site from a study with an earlier format stored no confirmation, and all members that
+        the site knows may have left since.
         """
         state, departure = self.state, self.departures.get(key)
-        if departure is None or state.is_finished or state.format_version < _REMOVAL_CONFIRMATION_FORMAT_VERSION:
+        if departure is None or state.format_version < _REMOVAL_CONFIRMATION_FORMAT_VERSION:
             return None
         is_pending = departure.round == state.round != replicated_round and not state.decisions
         return departure.round if is_pending else None

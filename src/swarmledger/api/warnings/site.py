@@ -81,7 +81,7 @@ def check_former_member(view: PeerView) -> Iterator[Alert]:
         yield Alert(
             "members_unknown",
             f"{view.name} is leaving and reaches no member with a quorum, so its removal is unconfirmed; keep this "
-            "peer running unless the study has finished, and if the members have changed, add a current member's "
+            "peer running, and if the members have changed, add a current member's "
             "address to `seeds` in peer.toml and restart the peer",
         )
     else:
