@@ -30,6 +30,7 @@ from swarmledger.protocol.reports import ModelId
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.command_queue import CommandQueue
+from swarmledger.replica.late_admissions import LateAdmissions
 from swarmledger.replica.reachability import ReachabilityMonitor
 from swarmledger.text import format_list
 
@@ -70,6 +71,7 @@ class EntryBuilder:
         self._started_at = now
         self._unseen_keys = list(history.state.members.keys)
         self._reachability = ReachabilityMonitor(self._detector, environment.has_route)
+        self._late_admissions = LateAdmissions(history, self._detector)
         self._handover_started_at: float | None = None
         self._is_storing_model = False
         """Whether the handover waits for the model, and not only for the last decision."""
@@ -262,7 +264,11 @@ class EntryBuilder:
                 return None
         select_model_changes = functools.partial(select_changes, revert=revert, model_hash=model.model_hash)
         changes = select_model_changes(self._history, pending, online)
-        if self.planner.plan.updates and now < deadline and self._should_wait_for_models(changes, now):
+        plan = self.planner.plan
+        is_counted_anyway = plan.updates or plan.commits_base_model
+        if not is_counted_anyway and self._late_admissions.should_defer(changes, now, is_stalled=bool(plan.stall)):
+            changes = select_model_changes(self._history, pending, online, allows_membership=False)
+        if plan.updates and now < deadline and self._should_wait_for_models(changes, now):
             self._is_storing_model = True
             self.required_model, self._handover_started_at = model, self._handover_started_at or now
             return None

@@ -1,0 +1,75 @@
+"""A consortium's late approvals use up one of a study's `max_rounds` only if no merge is possible without them."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from simulator.operators import apply_change
+from simulator.study import Study
+from swarmledger.ledger.genesis import StudyOrigin
+from swarmledger.ledger.governance import AddMember, SetLifecycle, SetSettings
+from tests.simulator.scenarios import assert_scenario_passes, wait_until
+from tests.simulator.test_model_handover import start_join
+
+START_TRAINER = Study.restart_trainer
+
+
+@pytest.fixture(autouse=True)
+def create_consortium_study_without_trainers(monkeypatch):
+    create_genesis, origin = Study._create_genesis, StudyOrigin(bytes(32), bytes(16))
+    monkeypatch.setattr(Study, "_create_genesis", lambda *arguments: replace(create_genesis(*arguments), origin=origin))
+    monkeypatch.setattr(Study, "restart_trainer", lambda study, site: None)
+
+
+async def approve_late(study, sites):
+    study.is_healed = True
+    for site in sites:
+        start_join(study, site, AddMember(site.member))
+        await asyncio.sleep(30)
+
+
+async def count_merges(study, trainer_sites):
+    for site in trainer_sites:
+        START_TRAINER(study, site)
+        await asyncio.sleep(2)
+    await wait_until(study, lambda: study.checker.state.is_finished, "the finish", 100)
+    assert study.members == study.sites
+    return sum(bool(entry.updates) for entry in study.checker.entries.values())
+
+
+def test_late_approvals_wait_for_the_first_merge():
+    async def run_scenario(study):
+        await approve_late(study, study.sites[3:])
+        assert study.checker.state.round == 0
+        assert await count_merges(study, study.sites) == 3
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=3, max_rounds=3, min_updates=3)
+
+
+@pytest.mark.parametrize(("settings", "first_trainer_index"), [({"min_ready_trainers": 5}, 0), ({}, 1)])
+def test_late_approvals_that_a_merge_needs_share_one_entry(settings, first_trainer_index):
+    async def run_scenario(study):
+        await approve_late(study, study.sites[3:])
+        assert await count_merges(study, study.sites[first_trainer_index:]) == 2
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=2, max_rounds=3, min_updates=3, **settings)
+
+
+def test_another_change_admits_a_late_site_to_a_paused_study():
+    async def run_scenario(study):
+        await approve_late(study, study.sites[3:])
+        assert study.checker.state.round == 0
+        await apply_change(study, SetSettings({"max_rounds": 4}))
+        assert study.checker.state.round == 1 and study.members == study.sites
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1, max_rounds=3, start_paused=True)
+
+
+@pytest.mark.xfail(strict=True, reason="format 5 counts every entry with a change toward max_rounds")
+def test_change_without_updates_uses_up_no_round():
+    async def run_scenario(study):
+        await apply_change(study, SetLifecycle("resume"))
+        assert await count_merges(study, study.sites) == 3
+
+    assert_scenario_passes(run_scenario, 3, max_rounds=3, start_paused=True)
