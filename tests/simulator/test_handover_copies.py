@@ -9,6 +9,7 @@ import safetensors.numpy
 
 from simulator.operators import apply_change
 from simulator.trainer import Trainer
+from swarmledger.archive.file_replication import FileReplication
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, Revert
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.published_models import publish_model
@@ -24,6 +25,7 @@ from tests.simulator.test_model_handover import (
     suspend_backfill,
 )
 from tests.simulator.test_proposal_requests import propose_at_sites, send_request
+from tests.simulator.test_stalled_majority import reboot_site
 
 
 def defer_member_changes(monkeypatch):
@@ -109,15 +111,20 @@ def test_rounds_that_close_early_do_not_outrun_the_joiners_that_a_majority_needs
     assert_scenario_passes(run_scenario, 3, joiner_count=3, parameter_count=20_000, **settings)
 
 
+async def publish_first_model(study, site):
+    content = safetensors.numpy.save(study.checker.models[1])
+    file_id = FileId(hashlib.sha256(content).digest(), len(content))
+
+    async def iterate_blocks():
+        yield content
+
+    return await send_request(study, site, publish_model, "first", file_id, iterate_blocks())
+
+
 def test_publication_does_not_commit_with_the_removal_of_its_publisher(monkeypatch):
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
         leaver, member, _ = study.sites
-        content = safetensors.numpy.save(study.checker.models[1])
-        file_id = FileId(hashlib.sha256(content).digest(), len(content))
-
-        async def iterate_blocks():
-            yield content
 
         # The command waits for an entry, and the removal for the command.
         def has_voting_majority_and_command(members, statuses):
@@ -128,9 +135,32 @@ def test_publication_does_not_commit_with_the_removal_of_its_publisher(monkeypat
         await propose_at_sites(study, [leaver], RemoveMember(leaver.name, leaver.key))
         await wait_for_more_rounds(study, 2)
         monkeypatch.setattr(EntryBuilder, "_get_entry_wait_seconds", lambda builder: math.inf)
-        response = await send_request(study, leaver, publish_model, "last", file_id, iterate_blocks())
+        response = await publish_first_model(study, leaver)
         assert response == {"state": "not_member"}
         await asyncio.sleep(1)
         assert not member.peer.history.state.command_state.published_models
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_only_a_new_disk_waits_for_a_published_model_that_it_has_no_space_for(is_replaced, monkeypatch):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        publisher, second, third = study.sites
+        full_sites = [third] if is_replaced else [second, third]
+
+        async def count_missing_bytes(files, file_id):
+            return int(study.get_current_site() in full_sites)
+
+        monkeypatch.setattr(FileReplication, "count_missing_bytes", count_missing_bytes)
+        await publish_first_model(study, publisher)
+        await asyncio.sleep(10)
+        full_sites.append(second)
+        (replace_disk if is_replaced else reboot_site)(study, second)
+        await asyncio.sleep(30)
+        assert second.peer.replica.voter.is_trusted != is_replaced
+        full_sites.remove(third)
+        await wait_until_voting(study, second)
 
     assert_scenario_passes(run_scenario, 3)

@@ -106,12 +106,16 @@ class FileReplication:
         return any(item not in self.store.manifests for item in list_settings_files(self._history.state.settings))
 
     def classify_missing_files(self) -> tuple[list[FileId], bool]:
-        """Return the fetchable files that a majority of the members reports, and whether another one may be fetched.
+        """Return the missing files that a majority of the members reports, and whether another one may be fetched.
 
         Only the entries before a checkpoint name the earlier code, so without them any unknown file counts.
+        A file without disk space counts only at a disk that has lost its state, because a reboot has lost no copy.
         """
         majority = self._history.state.members.majority
-        copy_counts = {file_id: self.count_copies(file_id) for file_id in self.list_fetchable_files()}
+        own_report = self._get_online().get(self._key)
+        is_new_disk = own_report is None or own_report.status.voter.has_lost_state
+        file_ids = self.list_missing_files() if is_new_disk else self.list_fetchable_files()
+        copy_counts = {file_id: self.count_copies(file_id) for file_id in file_ids}
         has_others = any(0 < copy_count < majority for copy_count in copy_counts.values())
         if not self._history.is_complete:
             prefixes = {file_id.prefix for file_id in self.index.required_ids}
