@@ -53,14 +53,18 @@ def test_upload_rate_includes_the_other_studies_but_the_remaining_time_does_not(
     assert bandwidth.upload_rate == 8000
 
 
-def test_probes_are_answered_up_to_two_models_per_round():
+def test_probes_are_answered_up_to_two_models_per_round_and_each_neighbor_gets_its_share():
     async def send_probes():
         probe = LinkProbe(None, None, None, model_bytes=10_000)
         for _ in range(2):
             for _ in range(21):
-                assert probe.serve_request(ProbeRequest(bytes(1000))) == bytes(1000)
+                assert probe.serve_request(b"fast", ProbeRequest(bytes(1000)), 2) == bytes(1000)
             with pytest.raises(RpcError, match="21000 bytes in this round"):
-                probe.serve_request(ProbeRequest(bytes(1000)))
+                probe.serve_request(b"fast", ProbeRequest(bytes(1000)), 2)
+            for _ in range(5):
+                assert probe.serve_request(b"slow", ProbeRequest(bytes(1000)), 2) == bytes(1000)
+            with pytest.raises(RpcError, match="26000 bytes in this round"):
+                probe.serve_request(b"slow", ProbeRequest(bytes(1000)), 2)
             probe.open_round()
 
     asyncio.run(send_probes())
@@ -103,3 +107,13 @@ def test_upload_does_not_count_the_moved_chunks_that_an_heir_skips():
     assert upload.remaining_fraction == 0.9
     upload.record_sent_chunks([6], b"heir", 1, 0.0)
     assert upload.remaining_fraction == 0.5
+
+
+def test_download_that_is_shorter_than_a_sample_replaces_the_rate_of_an_outage():
+    bandwidth = BandwidthEstimator(8_000_000)
+    for started_at, seconds in [(0.0, 80.0), (100.0, 0.05)]:
+        bandwidth.record_idle_link()
+        bandwidth.record_download(0, started_at)
+        bandwidth.record_download(8_000_000, started_at + seconds)
+        bandwidth.open_round()
+    assert bandwidth.link_rate == bandwidth.capacity == pytest.approx(8_000_000 / 0.15)

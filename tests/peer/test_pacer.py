@@ -98,3 +98,41 @@ def test_study_that_was_idle_goes_first_for_a_bounded_number_of_bytes():
         return 20 * [(first, "a", 0, 1_000_000)] + 8 * [(second, "b", 9, 1_000_000, 7.6)]
 
     assert measure_send_order(create_replies) == 10 * "a" + 6 * "b" + "abab" + 8 * "a"
+
+
+def measure_upload(capacity, link_rate, round_trip_seconds, reply_bytes, reply_count):
+    """Return the duration of an upload over a link with one queue, and the longest delay in that queue."""
+    loop, link_free_at, delays, acknowledgments = VirtualLoop(), [0.0], [], []
+
+    def count_unacknowledged_bytes():
+        now = asyncio.get_running_loop().time()
+        return sum(min(reply_bytes, (time - now) * link_rate) for time in acknowledgments if time > now)
+
+    connection = SimpleNamespace(count_unacknowledged_bytes=count_unacknowledged_bytes)
+    by_key = {b"owner": SimpleNamespace(is_live=True, connection=connection)}
+
+    async def send_chunks():
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
+        links = SimpleNamespace(round_trip_seconds=round_trip_seconds, by_key=by_key)
+        pacer = Pacer(SimpleNamespace(capacity=capacity), links)
+        for index in range(reply_count):
+            await pacer.acquire_send_budget(index, reply_bytes)
+            delays.append(max(0.0, link_free_at[0] - get_time()))
+            link_free_at[0] = get_time() + delays[-1] + reply_bytes / link_rate
+            acknowledgments.append(link_free_at[0] + round_trip_seconds)
+        link_free_at[0] -= started_at
+
+    loop.run_simulation(send_chunks())
+    return link_free_at[0], max(delays)
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.001, 0.08])
+@pytest.mark.parametrize("reply_bytes", [2**16, 2**19])
+@pytest.mark.parametrize("capacity", [125, 1e5, 1e7], ids=["heartbeat_rate", "outage", "correct"])
+def test_pace_rises_above_a_low_estimate_and_keeps_the_queue_short(capacity, reply_bytes, round_trip_seconds):
+    link_rate, byte_count = 1e7, 2**27
+    seconds, delay = measure_upload(capacity, link_rate, round_trip_seconds, reply_bytes, byte_count // reply_bytes)
+    # A reply that takes most of a round trip looks like a queue, so the pace may end near half of the link's rate.
+    assert seconds < byte_count / link_rate * (1.02 if capacity == link_rate else 2.5)
+    assert delay < (0.1 if capacity == link_rate else 0.3)

@@ -213,7 +213,7 @@ class DataPath:
             case ChunkProbeRequest():
                 return create_probe_reply()
             case ProbeRequest():
-                return self.probe.serve_request(request)
+                return self.probe.serve_request(source, request, max(1, len(self._links.by_key)))
 
     async def _serve_model_chunks(self, source: Key, request: ModelChunkRequest) -> BulkReply:
         """A catch-up's chunks are not paced, because its window alone limits them.

@@ -81,6 +81,10 @@ class BandwidthEstimator:
             self._provisional_rate = byte_count / seconds
             if byte_count >= self._get_sample_bytes():
                 self._peak, self._sample_start = max(self._peak, byte_count / seconds), (now, total_byte_count)
+        elif byte_count >= self._get_sample_bytes() and (rate := self.download_rate) is not None:
+            # On a fast link no transfer may ever last for a sample. Its bytes still disprove a lower estimate.
+            if (min_rate := byte_count / tuning.RATE_SAMPLE_SECONDS) > rate:
+                self._peak = min_rate
 
     def record_idle_link(self) -> None:
         self._sample_start = None
