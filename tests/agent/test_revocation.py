@@ -176,3 +176,16 @@ def test_changed_site_token_invalidates_the_links_of_the_dashboard(create_consor
     consortium[0].start()
     wait_until(lambda: request_status_code(peer, Site(peer.path).read_read_token()) == 200, "the study's own token")
     assert request_status_code(peer, link_token) == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore brings back the earlier read.token")
+def test_restore_undoes_no_change_of_the_read_token(create_cluster, tmp_path):
+    peer = create_cluster(1, start=False)[0]
+    previous_token = Site(peer.path).read_read_token()
+    shutil.copytree(peer.path, tmp_path / "backup")
+    (peer.path / "read.token").write_text(secrets.token_hex(32))
+    shutil.rmtree(peer.path)
+    shutil.copytree(tmp_path / "backup", peer.path)
+    peer.start()
+    wait_until(peer.get_status, "the restored peer")
+    assert request_status_code(peer, previous_token) == 401
