@@ -75,10 +75,21 @@ class StudyNetwork(SimulatedNetwork):
 
 
 class StudyChecker(Checker):
-    """A study changes its members only as its consortium has, and admits only sites whose operators consent."""
+    """A study changes its members only as its consortium has, and admits only sites whose operators consent.
+
+    It removes a member of the consortium only at its operators' request, and no member then approves that site again.
+    """
 
     consortium: Checker
     consenting_keys: set[bytes]
+    excluded_keys: set[bytes]
+
+    def check_approvals(self, peer: Peer) -> None:
+        for proposal in peer.pending.select_approved_by(peer.key).values():
+            if isinstance(change := proposal.change, JoinChange) and change.member.key in self.excluded_keys:
+                # A peer that catches up also sees the approvals of the site's first admission.
+                if peer.history.state.round >= self.state.round:
+                    raise Violation("readmission", f"{peer.config.name} approves the removed {change.member.name}")
 
     def _check_approval(self, entry: Entry, change: Change) -> None:
         name, member_sets = self.state.settings.name, self.consortium.member_keys
@@ -87,7 +98,9 @@ class StudyChecker(Checker):
                 change.member.key in keys for keys in member_sets
             ):
                 raise Violation("consent", f"entry {entry.round} of {name} admits {change.member.name}")
-        if isinstance(change, RemoveMember | ReplaceMember) and change.key in member_sets[-1]:
+        if isinstance(change, RemoveMember) and not change.follows_consortium:
+            super()._check_approval(entry, change)
+        elif isinstance(change, RemoveMember | ReplaceMember) and change.key in member_sets[-1]:
             raise Violation("membership", f"entry {entry.round} of {name} removes {change.name}, a consortium's member")
 
 
@@ -132,6 +145,8 @@ class Ledgers:
         self.initial_models: dict[str, Tensors] = {CONSORTIUM_NAME: {"placeholder": np.zeros(1, np.float32)}}
         self.consenting_keys = collections.defaultdict[str, set[bytes]](set)
         """The sites whose operators have asked to take part in each study, or trust its proposer."""
+        self.excluded_keys = collections.defaultdict[str, set[bytes]](set)
+        """The keys of the sites that each study's operators have removed."""
         self.damaged_machines: list[Machine] = []
         self.counters: collections.Counter[str] = collections.Counter()
         self.hooks = LedgerHooks(self._open_network, self._watch_peer, self._run_trainer, self._close_connections)
@@ -165,6 +180,7 @@ class Ledgers:
                 self.by_name[CONSORTIUM_NAME].checker,
                 self.consenting_keys[name],
             )
+            checker.excluded_keys = self.excluded_keys[name]
             if names := [item.name for item in genesis.founders if item.key not in checker.consenting_keys]:
                 raise Violation("consent", f"{names} found {name} without their operators' consent")
         checker.damaged = {cast(Site, sites[machine]): 0 for machine in self.damaged_machines}
@@ -177,7 +193,14 @@ class Ledgers:
         site.peer = peer
         ledger.checker.watch_peer(cast(Site, site), peer)
         watch_history(ledger.checker, cast(Site, site), peer)
-        return get_current_process().after_callback
+        check_peer = get_current_process().after_callback
+
+        def check_invariants() -> None:
+            check_peer()
+            if isinstance(ledger.checker, StudyChecker) and ledger.checker.excluded_keys:
+                ledger.checker.check_approvals(peer)
+
+        return check_invariants
 
     async def _run_trainer(self, machine: Machine, peer: Peer) -> None:
         if peer.history.genesis.is_consortium:

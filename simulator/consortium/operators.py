@@ -46,6 +46,8 @@ class StudyPlan:
     model_path: Path
     proposer: Machine
     invited: list[Machine] | None
+    excluded: list[Machine] = dataclasses.field(default_factory=list)
+    """The sites that its studies have removed, and their replacements."""
 
     def get_proposal(self, supervisor: StudySupervisor) -> StudyProposal:
         for proposal in get_catalog(supervisor.root):
@@ -65,6 +67,9 @@ class Operators:
 
     def list_invited(self, plan: StudyPlan) -> list[Machine]:
         return [machine for machine in self.members if plan.invited is None or machine in plan.invited]
+
+    def list_participants(self, plan: StudyPlan) -> list[Machine]:
+        return [machine for machine in self.list_invited(plan) if machine not in plan.excluded]
 
     def is_finished(self, plan: StudyPlan) -> bool:
         ledgers = map(self._ledgers.by_name.get, plan.names)
@@ -100,7 +105,7 @@ class Operators:
         return plan
 
     def may_remove(self, machine: Machine) -> bool:
-        member_lists = [self.members, *map(self.list_invited, self.plans)]
+        member_lists = [self.members, *map(self.list_participants, self.plans)]
         return all(len(members) > MIN_MEMBER_COUNT for members in member_lists if machine in members)
 
     async def create_studies(self, plan: StudyPlan) -> None:
@@ -133,12 +138,32 @@ class Operators:
             )
 
         logger.info("inviting %s to %s", invitee.name, plan.names)
-        voters = self.list_invited(plan)
+        voters = self.list_participants(plan)
         self._record_invitation(plan, invitee)
         await asyncio.gather(
             *(item.run_operation(approve_invitation, lambda: self.is_finished(plan)) for item in voters)
         )
         self._ledgers.counters["invitations"] += 1
+
+    async def exclude_site(self, plan: StudyPlan, machine: Machine) -> None:
+        """Remove `machine` from each study of `plan`, which has no `max_rounds`."""
+        change = RemoveMember(machine.member.name, machine.member.key)
+        voters = [item for item in self.list_participants(plan) if item is not machine]
+
+        async def approve_removal(name: str, supervisor: StudySupervisor) -> None:
+            if (runner := supervisor.runners.get(name)) is None or runner.peer is None:
+                raise RequestError("recovering", f"{name} does not run")
+            await propose_change(runner.peer, change)
+
+        logger.info("removing %s from %s", machine.name, plan.names)
+        for name in plan.names:
+            checker = self._ledgers.by_name[name].checker
+            checker.approvers[hash_value(change)] = {item.member.key for item in voters}
+            await asyncio.gather(*(item.run_operation(functools.partial(approve_removal, name)) for item in voters))
+            while change.key in checker.member_keys[-1]:
+                await asyncio.sleep(POLL_SECONDS)
+        self._record_exclusion(plan, machine)
+        self._ledgers.counters["removals from studies"] += 1
 
     async def change_members(self, leaver: Machine | None, joiner: Machine | None) -> None:
         change: MembershipChange
@@ -152,6 +177,11 @@ class Operators:
             for plan in self.plans:
                 if plan.invited and leaver in plan.invited:
                     self._record_invitation(plan, joiner)
+                if leaver in plan.excluded:
+                    self._record_exclusion(plan, joiner)
+                elif joiner.member.name == leaver.member.name:
+                    if leaver.member.key in self._ledgers.consenting_keys[plan.names[0]]:
+                        self._record_consent(plan, joiner)
         logger.info("%s leaves, and %s joins", leaver and leaver.name, joiner and joiner.name)
         checker = self._ledgers.by_name[CONSORTIUM_NAME].checker
         voters = [machine for machine in self.members if machine is not leaver]
@@ -176,6 +206,11 @@ class Operators:
         plan.invited.append(machine)
         if machine in self.trusting:
             self._record_consent(plan, machine)
+
+    def _record_exclusion(self, plan: StudyPlan, machine: Machine) -> None:
+        plan.excluded.append(machine)
+        for name in plan.names:
+            self._ledgers.excluded_keys[name].add(machine.member.key)
 
     def _record_consent(self, plan: StudyPlan, machine: Machine) -> None:
         for name in plan.names:

@@ -19,7 +19,7 @@ from simulator.compute_faults import skip_needless_self_tests
 from simulator.consortium.faults import CRASH_KINDS, LOSS_KINDS, inject_fault
 from simulator.consortium.ledgers import CONSORTIUM_NAME, Ledger, Ledgers
 from simulator.consortium.machine import Backup, Machine, patch_site_files
-from simulator.consortium.operators import POLL_SECONDS, Operators, StudyPlan
+from simulator.consortium.operators import MIN_MEMBER_COUNT, POLL_SECONDS, Operators, StudyPlan
 from simulator.loop import START_TIME, Violation, VirtualLoop, get_current_process
 from simulator.runtime import Hardware
 from simulator.schedule import create_scripted_schedule
@@ -45,6 +45,7 @@ class ConsortiumScenario:
     def __init__(self, loop: VirtualLoop, directory: Path, seed: int) -> None:
         self.loop, self.directory = loop, directory
         self.generator = generator = random.Random(f"{seed}/consortium")
+        self._exclusion_generator = random.Random(f"{seed}/exclusions")
         schedule = dataclasses.replace(
             create_scripted_schedule(seed, 1, {}), latency_seconds=generator.choice((0.001, 0.02))
         )
@@ -76,8 +77,23 @@ class ConsortiumScenario:
                 self._back_up_site(machine)
             await self._run_step(generator.choice((["create"], ["create", "change"], *[["change"]] * 2 * bool(index))))
             await self._check_isolation()
+            await self._exclude_site()
             if any(map(self.operators.is_finished, self.operators.plans)) and generator.random() < 0.7:
                 await asyncio.sleep(2.5 * _SUSPENSION_SECONDS)
+
+    async def _exclude_site(self) -> None:
+        """Sometimes remove a site from one proposal's studies. The next steps' faults and replacements follow that."""
+        generator, operators = self._exclusion_generator, self.operators
+        plans = [
+            plan
+            for plan in operators.plans
+            if "max_rounds" not in plan.settings and len(operators.list_participants(plan)) > MIN_MEMBER_COUNT
+        ]
+        if plans and generator.random() < 0.4:
+            plan = generator.choice(plans)
+            task = self._start_task(operators.exclude_site(plan, generator.choice(operators.list_participants(plan))))
+            await self._wait_until(task.done, "the removal from a study")
+            await self._wait_for_recovery()
 
     def _start_site(self, machine: Machine) -> None:
         machines = self.ledgers.machines if machine in self.operators.trusting else ()
@@ -97,7 +113,8 @@ class ConsortiumScenario:
             (plan, machine)
             for plan in operators.plans
             for machine in victims
-            if machine not in operators.list_invited(plan)
+            # The sites that a study has removed still count as voters of its invitations, and refuse them.
+            if machine not in operators.list_invited(plan) and not plan.excluded
         ]
         if invitations and "change" not in kinds:
             requests.append(operators.invite_member(*generator.choice(invitations)))
@@ -168,7 +185,9 @@ class ConsortiumScenario:
 
     def _find_unsettled_ledger(self) -> str | None:
         expected = {CONSORTIUM_NAME: self.operators.members}
-        expected |= {name: self.operators.list_invited(plan) for plan in self.operators.plans for name in plan.names}
+        expected |= {
+            name: self.operators.list_participants(plan) for plan in self.operators.plans for name in plan.names
+        }
         for name, machines in expected.items():
             if (ledger := self.ledgers.by_name.get(name)) is None:
                 return f"{name} has not started"

@@ -27,14 +27,18 @@ def start_newcomer(consortium, name=None):
     return newcomer
 
 
-def replace_key(consortium, peer, approvers):
-    """Return the site's new peer, once it has approved every study."""
+def replace_key(consortium, peer, approvers, name=None, *options):
+    """Follow the manual, and return the site's new peer."""
     peer.kill()
-    newcomer = consortium.add_site(peer.name)
+    newcomer = consortium.add_site(name or peer.name)
     newcomer.start()
-    apply_change(consortium, approvers, "replace", peer.name, newcomer.path / "member.json")
-    wait_until(lambda: newcomer.request("POST", "/v1/proposals/all/approve")["proposal_ids"], "the consent")
+    apply_change(consortium, approvers, "replace", peer.name, newcomer.path / "member.json", *options)
+    newcomer.wait_for_state("ready")
     return newcomer
+
+
+def approve_studies(peer):
+    wait_until(lambda: peer.request("POST", "/v1/proposals/all/approve")["proposal_ids"], "the consent")
 
 
 def test_admission_and_removal_reach_every_study(create_consortium):
@@ -84,12 +88,17 @@ def test_replacement_continues_the_site_in_a_secure_study_of_three(create_consor
     assert study[0].get_status()["members"][2] == lost.name
     lost.kill()
     newcomer = consortium.add_site(lost.name)
+    # This requirement keeps the new key from repeating the consent automatically.
+    consortium.set_config(newcomer, require_min_updates=4)
     newcomer.start()
     apply_change(consortium, consortium[:2], "replace", lost.name, newcomer.path / "member.json")
 
     # Two members cannot mask, so the study can apply the change only together with the new key's consent.
     wait_until(lambda: any("has removed site-0002" in item for item in consortium[0].get_status()["warnings"]))
-    wait_until(lambda: newcomer.request("POST", "/v1/proposals/all/approve")["proposal_ids"], "the consent")
+    wait_until(lambda: "is not approved automatically" in newcomer.log_path.read_text(), "the refusal")
+    newcomer.stop()
+    consortium.set_config(newcomer, require_min_updates=3)
+    newcomer.start()
     joiner = consortium.add_study_peer(study, "secure", newcomer)
     study.start_trainers([joiner])
     wait_until(lambda: joiner.get_status()["last_merged_round"], "a merged update of the new key")
@@ -151,6 +160,8 @@ def test_removal_from_one_study_is_final(create_consortium):
     assert study[0].request("GET", "/v1/proposals")["proposals"] == []
 
     newcomer = replace_key(consortium, consortium[2], consortium[:2])
+    wait_until(lambda: "unless the study has removed this site" in newcomer.log_path.read_text(), "the refusal")
+    approve_studies(newcomer)
     new_key = consortium.add_study_peer(study, "study", newcomer)
     study.wait_for_more_rounds(3, study[:2])
     assert study[0].request("GET", "/v1/proposals")["proposals"] == []

@@ -26,7 +26,7 @@ from swarmledger.api.warnings.alert import Alert
 from swarmledger.consortium.budget import Reservation, SiteBudget, StudyDisk, StudyUsage, estimate_reservation
 from swarmledger.consortium.consent import get_catalog, submit_operation
 from swarmledger.consortium.first_sums import FirstSum, describe_first_sum, read_first_sum
-from swarmledger.consortium.membership import MemberReconciler
+from swarmledger.consortium.reconciler import MemberReconciler
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import encode_json, sync_directory, write_file
 from swarmledger.ledger.commands.studies import iterate_studies
@@ -267,12 +267,12 @@ class StudyRunner:
         await self._copy_initial_model(disk)
         async with host.run_peer(site, is_restored=is_restored, disk=disk, seeds=self._list_seeds()) as hosted:
             peer = hosted.peer
+            reconciler = MemberReconciler(root, peer, self.find_study)
             if is_restored:
                 await asyncio.to_thread(self._remove_file, RESTORED_NAME)
             if (self._resumed_at == -math.inf and not self._is_check) or _needs_members(peer):
                 self._active_at = root.now
             peer.links.is_passive = self._active_at < root.now - IDLE_SECONDS and peer.history.state.is_finished
-            reconciler = MemberReconciler(root, peer, self.find_study)
             put_update = web.put(f"{rounds.ROUND_PATH}/update", functools.partial(_put_update, reconciler))
             application = host.create_application(hosted, self.endpoint, RouteOverrides(full=[put_update]))
             async with self.endpoint.serve_application(application, peer.layout.data_size):
@@ -425,6 +425,8 @@ class StudyRunner:
             return True
         if peer.key not in peer.history.state.members:
             return peer.key in final_keys
+        if peer.consortium.has_removed(peer.key):
+            return False
         files = peer.data.files
         if files.list_fetchable_files() or (files.index.retained_ids.keys() - files.deferred_ids) & set(
             files.list_missing_files()
@@ -456,7 +458,8 @@ def _read_suspension(site: Site) -> StudySummary | None:
 
 def _needs_members(peer: Peer) -> bool:
     """Return whether this member lacks a retained model, or the record of its disk."""
-    return peer.key in peer.history.state.members and bool(peer.store.missing or not peer.replica.voter.is_trusted)
+    is_member = peer.key in peer.history.state.members and not peer.consortium.has_removed(peer.key)
+    return is_member and bool(peer.store.missing or not peer.replica.voter.is_trusted)
 
 
 def _is_needed_by_member(peer: Peer) -> bool:

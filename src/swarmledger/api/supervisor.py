@@ -30,15 +30,16 @@ from swarmledger.consortium.extensions import Invitee, list_pending_invitees, se
 from swarmledger.consortium.first_sums import FirstSum, read_first_sum
 from swarmledger.consortium.founding import Draft, create_study_genesis
 from swarmledger.consortium.invitations import InvitationHandler
+from swarmledger.consortium.membership import MembershipPlan
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import TEMPORARY_NAME_PATTERN
-from swarmledger.ledger.commands.studies import compute_deletion_id, iterate_studies
+from swarmledger.ledger.commands.studies import compute_deletion_id, find_proposal, iterate_studies
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_left_study
-from swarmledger.protocol.requests import ConsortiumRequest, DraftRequest
+from swarmledger.protocol.requests import AdmissionRequest, ConsortiumRequest, DraftRequest
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.site import studies
 from swarmledger.site.directory import DRAFT_NAME, SUSPENSION_NAME, Site, read_genesis
@@ -191,8 +192,20 @@ class StudySupervisor:
     async def _serve_request(self, source: Key, request: ConsortiumRequest) -> bytes:
         if isinstance(request, DraftRequest):
             return await self.drafts.serve_draft(source, request)
+        if isinstance(request, AdmissionRequest):
+            return b"\x01" if self._is_admission_due(source, request.proposal_id) else b""
         self._handle_hello(source, Hello(0, request.study_id))
         return b""
+
+    def _is_admission_due(self, key: Key, proposal_id: bytes) -> bool:
+        if (proposal := find_proposal(get_catalog(self.root), proposal_id)) is None or not proposal.is_invited(key):
+            return False
+        runners = filter(None, (self.runners.get(study.name) for study in proposal.studies))
+        return any(
+            MembershipPlan(self.root.history, peer.history, peer.pending, proposal).is_admission_due(key)
+            for peer in filter(None, (runner.peer for runner in runners))
+            if peer.key in peer.history.state.members and peer.replica.quorum.is_current
+        )
 
     def _handle_hello(self, key: Key, hello: Hello) -> bool:
         """A site that is linked in the consortium has the right release and consortium, and needs no diagnosis."""

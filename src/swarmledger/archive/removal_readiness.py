@@ -68,16 +68,21 @@ class RemovalReadiness:
         self._surveyed_members = history.state.members
         """Those whose disks the safe rounds refer to."""
         self._is_verifying = False
-        self._accepted_losses: list[tuple[Change, set[bytes]]] = []
+        self._accepted_losses: dict[Key, set[bytes]] = {}
+        """By leaver, because a consortium's study may turn a removal into a replacement, or back."""
+        self.acceptance_times: dict[Key, float] = {}
+        """When each leaver's loss was last accepted. This outlasts the removal, which a consortium's studies follow."""
 
     def accept_model_loss(self, change: Change) -> None:
-        """Let `change` ignore the models and shared files that only its leaver may hold now.
+        """Let the removal in `change` ignore the models and shared files that only its leaver may hold now.
 
-        The acceptance ends with this site's approval, and at a restart.
+        The acceptance ends when this site approves no removal of that leaver, and at a restart.
         """
         if isinstance(change, RemoveMember | ReplaceMember):
             model_hashes = self._replicas.find_hashes_without_other_holder(change.key)
-            self._accepted_losses.append((change, model_hashes | self._files.find_endangered_hashes(change.key)))
+            file_hashes = self._files.find_endangered_hashes(change.key)
+            self._accepted_losses.setdefault(change.key, set()).update(model_hashes, file_hashes)
+            self.acceptance_times[change.key] = self._context.get_time()
 
     def list_verified_prefixes(self) -> tuple[bytes, ...]:
         """Every step calls this, and a batch of removals usually has one result."""
@@ -96,9 +101,8 @@ class RemovalReadiness:
     def follow_approvals(self) -> None:
         """Call it in every step. Each newly approved removal restarts the verification."""
         pending = self._get_pending()
-        if self._accepted_losses:
-            changes = [proposal.change for proposal in pending.select_approved_by(self._key).values()]
-            self._accepted_losses = [(change, hashes) for change, hashes in self._accepted_losses if change in changes]
+        if self.acceptance_times:
+            self._end_acceptances(pending)
         # A copy includes its entry, so the rounds that a checkpoint has skipped cannot be verified yet.
         approved = pending.approved if self._history.is_complete and not self._history.state.is_finished else {}
         previous_ids = self._removals.keys()
@@ -130,10 +134,16 @@ class RemovalReadiness:
         return tuple(
             get_proposal_prefix(proposal_id)
             for proposal_id, change in self._removals.items()
-            if is_ready(
-                change.key, {value for item, hashes in self._accepted_losses if item == change for value in hashes}
-            )
+            if is_ready(change.key, self._accepted_losses.get(change.key, frozenset()))
         )
+
+    def _end_acceptances(self, pending: PendingProposals) -> None:
+        changes = (proposal.change for proposal in pending.select_approved_by(self._key).values())
+        leavers = {change.key for change in changes if isinstance(change, RemoveMember | ReplaceMember)}
+        for key in self.acceptance_times.keys() - leavers:
+            self._accepted_losses.pop(key, None)
+            if key in self._history.state.members:
+                del self.acceptance_times[key]
 
     def _find_unsafe_rounds(self, accepted_hashes: Set[bytes] = frozenset()) -> tuple[list[int], bool]:
         """Return the missing rounds that await a survey, and whether another awaits its download.

@@ -1,6 +1,11 @@
-"""What a site does about proposed studies without its operator: it approves those it trusts, and founds them."""
+"""What a site does about proposed studies without its operator: it approves some of them, and founds them.
+
+It approves the studies of a trusted proposer. A key that has replaced another one under the same site ID also repeats
+that key's consents, as soon as a member confirms that the study would admit it.
+"""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
 
@@ -14,14 +19,18 @@ from swarmledger.ledger.commands.studies import find_proposal, iterate_studies
 from swarmledger.ledger.commands.study_records import FoundStudies, StudyProposal
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.signing import format_fingerprint
+from swarmledger.ledger.site_keys import find_site_keys
 from swarmledger.ledger.state import create_initial_state
 from swarmledger.peer.peer import Peer
+from swarmledger.protocol.requests import AdmissionRequest
+from swarmledger.transport.rpc import RpcError
 
 logger = logging.getLogger(__name__)
 
 _FOUNDING_DELAY_SECONDS = 10.0
 """How long enough consents wait for a further one. A site that joins later misses the first round."""
 _FOUNDER_TURN_SECONDS = 0.5
+_MAX_ADMISSION_REQUEST_COUNT = 3
 
 
 class InvitationHandler:
@@ -40,7 +49,7 @@ class InvitationHandler:
     async def handle_proposals(self) -> bool:
         """Return whether a later call has something to do even if the ledger stays as it is."""
         root, obstacles = self._root, dict[bytes, str]()
-        proposals = [item for item in get_catalog(root) if self._is_trusted(item) or self._may_found(item)]
+        proposals = [item for item in get_catalog(root) if self._may_approve(item) or self._may_found(item)]
         self._changes = {key: item for key, item in self._changes.items() if find_proposal(tuple(proposals), key)}
         for proposal in proposals:
             try:
@@ -52,10 +61,37 @@ class InvitationHandler:
         self.obstacles = obstacles
         return bool(proposals)
 
+    def _may_approve(self, proposal: StudyProposal) -> bool:
+        root = self._root
+        if not is_invitation_open(root, proposal):
+            return False
+        if not root.history.is_complete:
+            # `_approve_studies` waits for the entries with the site's other keys.
+            return True
+        is_declined = not find_site_keys(root.history, root.key).isdisjoint(proposal.declined_keys)
+        return self._has_inherited_consent(proposal) or (self._is_trusted(proposal) and not is_declined)
+
     def _is_trusted(self, proposal: StudyProposal) -> bool:
-        root, proposer = self._root, proposal.consents[0]
-        is_trusted = format_fingerprint(proposer.key) in self._trusted_fingerprints
-        return is_trusted and is_invitation_open(root, proposal) and root.key not in proposal.declined_keys
+        return format_fingerprint(proposal.consents[0].key) in self._trusted_fingerprints
+
+    def _has_inherited_consent(self, proposal: StudyProposal) -> bool:
+        """Return whether this key has replaced one that has consented, and neither it nor a later key has declined.
+
+        A key that was removed instead may have been stolen, and a new site ID may be another site. The consent of a key
+        that has left and returned may have ended before.
+        """
+        history, key = self._root.history, self._root.key
+        get_site_id, consent_keys = history.scoreboard.index.sites.get_site_id, {item.key for item in proposal.consents}
+        if key in consent_keys:
+            return False
+        while key not in proposal.declined_keys and get_site_id(key) == get_site_id(self._root.key):
+            if key in consent_keys:
+                # An admission and the replacement have each raised the counter.
+                return history.state.configuration.get_key_generation(key) <= 2
+            if key not in history.replaced_keys:
+                break
+            key = history.replaced_keys[key]
+        return False
 
     def _may_found(self, proposal: StudyProposal) -> bool:
         if proposal.founder_count or proposal.find_consent(self._root.key) is None:
@@ -67,18 +103,44 @@ class InvitationHandler:
         root = self._root
         if not root.replica.quorum.is_current or root.replica.log_confirmed_at < root.replica.quorum.gained_at:
             return
-        for other, _, study in iterate_studies(get_catalog(root)):
-            is_participant = any(item.key == root.key or item.name == root.config.name for item in other.consents)
-            if study.data_set_hash and is_participant and other.proposal_id != proposal.proposal_id:
-                raise RequestError(
-                    "requirement_unmet",
-                    f"it is not approved automatically, because it may use the records whose budget is in {study.name}",
-                )
+        if not (root.history.is_complete and self._may_approve(proposal)):
+            return
+        if self._has_inherited_consent(proposal):
+            await self._require_admission(proposal)
+        else:
+            self._check_data_sets(proposal)
         for draft in await self._drafts.load_drafts(proposal):
             template = replace(draft.template, settings=replace(draft.template.settings, min_first_updates=None))
             if cause := root.config.find_unmet_requirement(create_initial_state(template)):
                 raise RequestError("requirement_unmet", f"{draft.name} is not approved automatically: {cause}")
         await self._consent.approve_proposal(proposal.proposal_id)
+
+    async def _require_admission(self, proposal: StudyProposal) -> None:
+        """Only a study's members know whether it has removed this site, and a consent cannot be withdrawn."""
+        root = self._root
+        keys = proposal.list_participant_keys()
+        root.runtime.random.shuffle(keys)
+        keys.sort(key=lambda key: key not in root.replica.detector.online)
+        for key in keys[:_MAX_ADMISSION_REQUEST_COUNT]:
+            with contextlib.suppress(RpcError, TimeoutError):
+                async with asyncio.timeout(root.replica.detector.timeout_seconds):
+                    if (await root.rpc.call(key, AdmissionRequest(proposal.proposal_id), bytes))[0]:
+                        return
+        raise RequestError(
+            "requirement_unmet",
+            "it is approved automatically after the study's open round, unless the study has removed this site",
+        )
+
+    def _check_data_sets(self, proposal: StudyProposal) -> None:
+        root = self._root
+        site_keys = find_site_keys(root.history, root.key)
+        for other, _, study in iterate_studies(get_catalog(root)):
+            is_participant = any(item.key in site_keys or item.name == root.config.name for item in other.consents)
+            if study.data_set_hash and is_participant and other.proposal_id != proposal.proposal_id:
+                raise RequestError(
+                    "requirement_unmet",
+                    f"it is not approved automatically, because it may use the records whose budget is in {study.name}",
+                )
 
     async def _found_studies(self, proposal: StudyProposal) -> None:
         """The consenting sites take turns, so that usually only the proposer sends the command."""

@@ -1,198 +1,167 @@
-"""Makes a study's members follow the consortium, through the study's ordinary approvals.
+"""Which changes make a study's members follow the consortium. The plan is a function of the two ledgers.
 
 | The consortium's ledger | Each member of the study approves |
 |---|---|
-| A site has consented after the founding | Its admission, in place of the member that it has replaced, if any |
-| A member of the study has been removed | Its removal |
+| A member of the study has been removed | Its removal, or its replacement if the study cannot continue without it |
+| A site has consented after the founding | Its admission, once the study has removed the site's former key |
 
 A site that the study itself has removed is not admitted again, under any key. The study's ledger has every change
 with its approvals, and so verifies without the consortium's.
 """
 
-import asyncio
-from collections.abc import Callable
+from collections.abc import Container, Iterable
 
-from swarmledger.consortium.consent import submit_operation
-from swarmledger.errors import RequestError
-from swarmledger.ledger.commands.study_records import Consent, RecordFinish, StudyProposal
-from swarmledger.ledger.governance import AddMember, JoinChange, MembershipChange, RemoveMember, ReplaceMember
+from swarmledger.ledger.commands.conflicts import is_contradiction
+from swarmledger.ledger.commands.privacy import find_account
+from swarmledger.ledger.commands.study_records import StudyProposal
+from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.governance import (
+    AddMember,
+    Change,
+    Configuration,
+    JoinChange,
+    MembershipChange,
+    RemoveMember,
+    ReplaceMember,
+    apply_change,
+)
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import Member
 from swarmledger.ledger.signing import Key
-from swarmledger.peer.approvals import propose_change, withdraw_approval
-from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import get_latest_round, has_left_study
-from swarmledger.text import format_list
-
-_POLL_SECONDS = 0.5
+from swarmledger.ledger.site_keys import find_site_keys
+from swarmledger.protocol.proposals import PendingProposals
 
 
 def list_removed_members(consortium: History, study: History) -> list[Member]:
-    """Return the members of `study` that have left the consortium."""
-    members = study.state.members
-    return [members.get_member(key) for key in consortium.departures if key in members]
+    """Return the members of `study` that have left the consortium, in the order of their departures."""
+    members, departures = study.state.members, consortium.departures
+    keys = sorted((key for key in departures if key in members), key=lambda key: (departures[key].round, key))
+    return list(map(members.get_member, keys))
 
 
-def plan_changes(consortium: History, study: History, proposal: StudyProposal, index: int) -> list[MembershipChange]:
-    """`index` is that of `study` in `proposal`."""
-    removed = {member.key: member for member in list_removed_members(consortium, study)}
-    changes: list[MembershipChange] = []
-    if consortium.is_complete:
-        get_site_id = consortium.scoreboard.index.sites.get_site_id
-        founder_ids = {get_site_id(consent.key) for consent in proposal.consents[: proposal.founder_count]}
-        for consent in proposal.consents[proposal.founder_count :]:
-            # The first sum must be from the founders' sites (`first_sums.py`).
-            may_join = not study.state.needs_first_updates or get_site_id(consent.key) in founder_ids
-            if may_join and not consent.has_left and consent.key not in study.state.members:
-                if change := _plan_admission(consortium, study, proposal, consent, index, removed):
-                    changes.append(change)
-    return changes + [RemoveMember(member.name, member.key, follows_consortium=True) for member in removed.values()]
+def is_automatic_removal(change: Change) -> bool:
+    return isinstance(change, RemoveMember) and change.follows_consortium
 
 
-def _is_removed_by_study(study: History, key: Key) -> bool:
-    """Return whether the last removal of the former member `key` was the study's own decision."""
-    find_generation, name = study.state.configuration.find_applied_generation, study.departures[key].name
-    own_generation, other_generation = (find_generation(RemoveMember(name, key, flag)) for flag in (False, True))
-    return own_generation is not None and (other_generation is None or other_generation < own_generation)
+class MembershipPlan:
+    """`pending` has the proposals of `study`, which is one of the studies of `proposal`."""
 
+    def __init__(self, consortium: History, study: History, pending: PendingProposals, proposal: StudyProposal) -> None:
+        self._consortium = consortium
+        self._study = study
+        self._pending = pending
+        self._proposal = proposal
+        self._get_site_id = consortium.scoreboard.index.sites.get_site_id
+        self._removals = {
+            member.key: RemoveMember(member.name, member.key, follows_consortium=True)
+            for member in list_removed_members(consortium, study)
+        }
+        self._blocked_keys = self._find_blocked_keys()
 
-def _plan_admission(
-    consortium: History,
-    study: History,
-    proposal: StudyProposal,
-    consent: Consent,
-    index: int,
-    removed: dict[Key, Member],
-) -> JoinChange | None:
-    """A member that the admission replaces is taken out of `removed`."""
-    member, get_site_id = consent.create_member(index), consortium.scoreboard.index.sites.get_site_id
-    site_keys = [
-        other.key
-        for other in proposal.consents
-        if get_site_id(other.key) == get_site_id(member.key)
-        if other.key in study.state.members or other.key in study.departures
-    ]
-    if site_keys and all(key in study.departures for key in site_keys):
-        if _is_removed_by_study(study, max(site_keys, key=lambda key: study.departures[key].round)):
-            return None
-    if member.key in study.departures:
-        return AddMember(member)
-    replaced_key: Key | None = next((key for key in site_keys if key in removed), member.key)
-    replaced_keys = dict(consortium.replaced_keys)
-    while replaced_key is not None and replaced_key not in removed:
-        replaced_key = replaced_keys.pop(replaced_key, None)
-    if replaced_key is None:
-        return AddMember(member, site_keys[0] if site_keys else b"")
-    return ReplaceMember(
-        removed.pop(replaced_key).name, replaced_key, member, site_keys[0] if site_keys else member.key
-    )
+    def list_changes(self, study_index: int, online_keys: Container[Key]) -> list[MembershipChange]:
+        """`online_keys` are the consortium's members that this site hears."""
+        changes: dict[Key, MembershipChange] = dict(self._removals)
+        for consent in self._proposal.consents[self._proposal.founder_count :]:
+            if not consent.has_left and self._may_join(consent.key):
+                change = self._plan_admission(consent.create_member(study_index))
+                if isinstance(change, AddMember):
+                    changes[consent.key] = change
+                elif change.key in self._blocked_keys or (consent.key in online_keys and self._is_split(change)):
+                    changes[change.key] = change
+        return [change for change in changes.values() if not self._is_overruled(change)]
 
-
-class MemberReconciler:
-    def __init__(self, root: Peer, peer: Peer, find_study: Callable[[], tuple[StudyProposal, int] | None]) -> None:
-        """`find_study` returns the study's proposal and its index in that, unless `root` is still catching up."""
-        self.obstacle: str | None = None
-        """Why the last approval has failed."""
-        self._root = root
-        self._peer = peer
-        self._find_study = find_study
-        self._last_permitted_round = 0
-
-    async def run(self) -> None:
-        root, peer, handled_version = self._root, self._peer, None
-
-        def get_version() -> object:
-            return root.history.state.position, peer.history.state.position, root.history.is_complete
-
-        def needs_poll() -> bool:
-            return not peer.replica.idleness.is_sleeping or get_version() != handled_version
-
-        while True:
-            if (version := get_version()) != handled_version:
-                if not list_removed_members(root.history, peer.history):
-                    self._last_permitted_round = peer.history.state.round + 1
-                try:
-                    await self._reconcile_study()
-                    handled_version, self.obstacle = version, None
-                except RequestError as error:
-                    self.obstacle = str(error)
-                    await asyncio.sleep(peer.replica.detector.timeout_seconds / 2)
-            await asyncio.sleep(_POLL_SECONDS)
-            await root.stepper.wait_until(needs_poll)
-
-    def find_update_hold(self, round_number: int) -> str | None:
-        """Return why this site sends no update for a round.
-
-        A removed site sends none. The others finish the open round, whose entry normally removes it.
-        """
-        state, removed = self._peer.history.state, list_removed_members(self._root.history, self._peer.history)
-        is_removed = any(member.key == self._peer.key for member in removed)
-        if (
-            not removed
-            or state.is_finished
-            or round_number <= (state.round if is_removed else self._last_permitted_round)
-        ):
-            return None
-        return (
-            f"the consortium has removed {format_list([member.name for member in removed])}, so this site sends no "
-            f"update until the study has applied that{f': {self.obstacle}' if self.obstacle else ''}"
+    def is_admission_due(self, key: Key) -> bool:
+        """Return whether the study would approve the admission of `key` now, if that had consented."""
+        if not self._may_join(key):
+            return False
+        replaced_key = self._find_replaced_key(key)
+        return replaced_key is None or (
+            replaced_key in self._blocked_keys and not self._is_overruled(self._removals[replaced_key])
         )
 
-    def describe_delay(self) -> str | None:
-        """Return why the study's members differ from the consortium's, unless the open round will resolve that."""
-        state = self._peer.history.state
-        if state.needs_first_updates and state.is_training and len(state.members) < state.min_updates:
-            return (
-                f"the first merge needs all {state.min_updates} founders, and one has left; its new key can approve "
-                "the study, or a majority can run `swarmledger study set STUDY_DIR min_first_updates=` if no other "
-                "secure study with this initial model has merged, and do so in all of them"
-            )
-        return self.find_update_hold(state.round + 1 + bool(self.obstacle))
+    def _may_join(self, key: Key) -> bool:
+        state, proposal = self._study.state, self._proposal
+        if key in state.members or state.is_finished or not self._consortium.is_complete:
+            return False
+        if state.needs_first_updates:
+            # The first sum must be from the founders' sites (`first_sums.py`).
+            founders = proposal.consents[: proposal.founder_count]
+            if all(self._get_site_id(founder.key) != self._get_site_id(key) for founder in founders):
+                return False
+        # A replaced key may have returned beside its replacement, whose membership does not readmit it.
+        key_sets = find_site_keys(self._consortium, key), self._list_same_id_keys(key)
+        return not any(map(self._is_removed_by_study, key_sets))
 
-    async def _reconcile_study(self) -> None:
-        root, peer = self._root, self._peer
-        if (found := self._find_study()) is None:
-            return
-        proposal, index = found
-        if (state := peer.history.state).is_finished:
-            if not proposal.studies[index].final_keys and proposal.find_consent(root.key):
-                await submit_operation(root, RecordFinish(state.study_id, state.members.keys), self._is_finish_recorded)
-        elif peer.key in state.members and (self._list_missing_changes() or self._list_obsolete_ids()):
-            # A restored site would otherwise approve members that have left, or remove one that has returned.
-            if not has_left_study(root):
-                await get_latest_round(root)
-            for proposal_id in self._list_obsolete_ids():
-                await withdraw_approval(peer, proposal_id.hex())
-            errors = []
-            for change in self._list_missing_changes():
-                try:
-                    await propose_change(peer, change)
-                except RequestError as error:
-                    errors.append(error)
-            if errors:
-                raise errors[0]
+    def _list_same_id_keys(self, key: Key) -> list[Key]:
+        """Return the present and former members of the study that have the consortium's site ID of `key`."""
+        study, site_id = self._study, self._get_site_id(key)
+        keys = (consent.key for consent in self._proposal.consents if self._get_site_id(consent.key) == site_id)
+        return [item for item in keys if item in study.state.members or item in study.departures]
 
-    def _is_finish_recorded(self) -> bool:
-        found = self._find_study()
-        return found is None or bool(found[0].studies[found[1]].final_keys)
+    def _is_removed_by_study(self, keys: Iterable[Key]) -> bool:
+        """Return whether none of `keys` is a member, and the last one left by the study's own decision."""
+        study, keys = self._study, list(keys)
+        former_keys = [key for key in keys if key in study.departures]
+        if not former_keys or any(key in study.state.members for key in keys):
+            return False
+        last_round = max(study.departures[key].round for key in former_keys)
+        return any(self._is_own_decision(key) for key in former_keys if study.departures[key].round == last_round)
 
-    def _list_missing_changes(self) -> list[MembershipChange]:
-        """A removed site's ledger of the consortium has ended, so that site approves only its own removal."""
-        root, peer, found = self._root, self._peer, self._find_study()
-        changes = plan_changes(root.history, peer.history, *found) if found else []
-        if root.key not in root.history.state.members:
-            changes = (
-                [RemoveMember(peer.history.find_name(peer.key) or "", peer.key, True)] if has_left_study(root) else []
-            )
-        approved = [proposal.change for proposal in peer.pending.select_approved_by(peer.key).values()]
-        # An operator's own removal of that member, such as one that accepts a model loss, must not be replaced.
-        approved += [RemoveMember(item.name, item.key, True) for item in approved if isinstance(item, RemoveMember)]
-        return [change for change in changes if change not in approved]
+    def _is_own_decision(self, key: Key) -> bool:
+        """Return whether the last removal of the former member `key` was the study's own decision."""
+        find_generation, name = (
+            self._study.state.configuration.find_applied_generation,
+            self._study.departures[key].name,
+        )
+        own_generation, other_generation = (find_generation(RemoveMember(name, key, flag)) for flag in (False, True))
+        return own_generation is not None and (other_generation is None or other_generation < own_generation)
 
-    def _list_obsolete_ids(self) -> list[bytes]:
-        """Return the admissions that this site approves although their sites have left the consortium."""
-        return [
-            proposal_id
-            for proposal_id, proposal in self._peer.pending.select_approved_by(self._peer.key).items()
-            if isinstance(proposal.change, JoinChange) and proposal.change.member.key in self._root.history.departures
-        ]
+    def _find_replaced_key(self, key: Key) -> Key | None:
+        """Return the site's former key that is still a member of the study."""
+        site_keys = find_site_keys(self._consortium, key)
+        return next((item for item in self._removals if item in site_keys), None)
+
+    def _plan_admission(self, member: Member) -> JoinChange:
+        same_id_keys = self._list_same_id_keys(member.key)
+        if (replaced_key := self._find_replaced_key(member.key)) is not None:
+            site_id = same_id_keys[0] if same_id_keys else member.key
+            return ReplaceMember(self._removals[replaced_key].name, replaced_key, member, site_id)
+        if member.key in self._study.departures:
+            return AddMember(member)
+        # Only `site_id` continues a privacy account under another name. Such a study has no scores that it would join.
+        accounts, site_keys = self._study.state.command_state.privacy_accounts, set[Key]()
+        if accounts and find_account(accounts, member.key) is None:
+            site_keys = find_site_keys(self._consortium, member.key)
+        account_keys = [key for account in accounts for key in account.keys if key in site_keys]
+        return AddMember(member, next(iter(same_id_keys + account_keys), b""))
+
+    def _find_blocked_keys(self) -> set[Key]:
+        """Return the removed members without which the study would be invalid or have no address."""
+        configuration, blocked_keys = self._study.state.configuration, set()
+        for key, removal in self._removals.items():
+            if next_configuration := self._apply_removal(configuration, removal):
+                configuration = next_configuration
+            else:
+                blocked_keys.add(key)
+        return blocked_keys
+
+    def _apply_removal(self, configuration: Configuration, removal: RemoveMember) -> Configuration | None:
+        try:
+            result = apply_change(configuration, removal)
+        except LedgerError:
+            return None
+        return result if len(result.members) == 1 or any(map(self._pending.has_address, result.members.keys)) else None
+
+    def _is_split(self, replacement: ReplaceMember) -> bool:
+        """Return whether the removal lacks its majority while other sites approve `replacement`, as 0.5.0 does."""
+        pending = self._pending
+        is_removal_approved = any(item.change == self._removals[replacement.key] for item in pending.approved.values())
+        return not is_removal_approved and any(item.change == replacement for item in pending.proposals.values())
+
+    def _is_overruled(self, change: MembershipChange) -> bool:
+        """Return whether `change` contradicts an approved request of the operators, other than an admission."""
+        return any(
+            is_contradiction(self._study.state.settings, change, other.change)
+            for other in self._pending.approved.values()
+            if not (isinstance(other.change, JoinChange) or is_automatic_removal(other.change))
+        )

@@ -220,6 +220,12 @@ async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, Any]:
     if proposal_id not in history.applied_proposal_rounds:
         _check_may_approve(peer)
         change = (peer.pending.ended | peer.pending.proposals)[proposal_id].change
+        if peer.consortium.is_automatic(change):
+            raise RequestError(
+                "invalid_proposal",
+                f"proposal {proposal_id.hex()} follows the consortium, so every member approves it automatically; to "
+                "exclude a joiner, remove it from the study after its admission, or from the consortium",
+            )
         await _change_approvals(peer, lambda _: ChangeApprovals(withdrawn=(change,)), [proposal_id])
     if round_number := history.applied_proposal_rounds.get(_resolve_id(peer, proposal_id)):
         raise RequestError("invalid_proposal", f"proposal {proposal_id.hex()} was applied in round {round_number}")

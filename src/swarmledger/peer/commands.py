@@ -19,6 +19,7 @@ from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.entry import Decision, Entry, Position
 from swarmledger.ledger.signing import Signer
 from swarmledger.ledger.state import StudyState, apply_decision
+from swarmledger.peer.consortium_view import ConsortiumView
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.messages import CommandBatch
 from swarmledger.replica.replica import Replica
@@ -41,11 +42,14 @@ class _Request:
 
 
 class CommandSubmitter:
-    def __init__(self, signer: Signer, replica: Replica, rpc: Rpc, stepper: Stepper) -> None:
+    def __init__(
+        self, signer: Signer, replica: Replica, rpc: Rpc, stepper: Stepper, get_consortium: Callable[[], ConsortiumView]
+    ) -> None:
         self._signer = signer
         self._replica = replica
         self._rpc = rpc
         self._stepper = stepper
+        self._get_consortium = get_consortium
         self._get_time = asyncio.get_running_loop().time
         self._requests: dict[_Request, None] = {}
         """The unanswered ones, in their order."""
@@ -177,6 +181,8 @@ class CommandSubmitter:
                 "too_many_requests", f"this site has reached the limit of {own_count} requests after the finish"
             )
         operation = request.create_operation(state)
+        if not self._get_consortium().may_sign(key, operation):
+            raise RequestError("not_member", f"the consortium has removed {state.configuration.find_name(key)!r}")
         try:
             check_private_operation(state.settings, operation)
         except LedgerError as error:

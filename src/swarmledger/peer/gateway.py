@@ -10,6 +10,9 @@
 | Any other | none | none | none |
 
 Only members, learners and evaluators may use relays and send large frames.
+
+A member that the consortium has removed gets no published model, and may sign only what its removal needs. A finished
+study cannot remove it, and so treats it as a former member whose messages never arrive.
 """
 
 import functools
@@ -21,10 +24,15 @@ import msgspec
 
 from swarmledger.consensus.recovery import VoteWitness
 from swarmledger.ledger.encoding import DECODE_ERRORS
+from swarmledger.ledger.segment import Segment
+from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import MESSAGE_DECODER
+from swarmledger.peer.consortium_view import ConsortiumView
+from swarmledger.protocol.messages import MESSAGE_DECODER, CommandBatch
 from swarmledger.protocol.requests import (
     REQUEST_DECODER,
+    CheckpointRequest,
+    EntriesReply,
     EntriesRequest,
     FileRequest,
     ForwardedRequest,
@@ -53,19 +61,21 @@ class Gateway:
         context: TaskContext,
         serve_request: Callable[[Key, Request], Awaitable[object]],
         request_tick: Callable[..., None],
+        get_consortium: Callable[[], ConsortiumView],
     ) -> None:
         self._replica = replica
         self._history = replica.history
         self._context = context
         self._serve_request = serve_request
         self._request_tick = request_tick
+        self._get_consortium = get_consortium
         self._get_time = context.tasks.loop.time
 
     def is_authorized(self, key: Key) -> bool:
-        return self._replica.is_participant(key)
+        return self._replica.is_participant(key) and not self._is_disconnected(key)
 
     def may_relay(self, key: Key) -> bool:
-        return key in self._history.state.members
+        return key in self._history.state.members and not self._is_disconnected(key)
 
     def create_handshake_payload(self, key: Key) -> bytes:
         return msgspec.msgpack.encode(self._replica.voter.witnesses.get(key))
@@ -83,12 +93,17 @@ class Gateway:
             self._request_tick(is_urgent=True)
 
     def handle_message(self, source: Key, body: msgspec.Raw) -> None:
+        if self._is_disconnected(source):
+            return
         try:
             message = MESSAGE_DECODER.decode(body)
         except msgspec.ValidationError as error:
             # After an upgrade of the format, the link must remain, so that this peer can fetch the upgrade.
             logger.debug("ignored a message of an unknown schema: %s", error)
             return
+        if isinstance(message, CommandBatch):
+            if not all(self._get_consortium().may_sign(source, command.operation) for command in message.commands):
+                return
         if self._replica.handle_message(source, message, now := self._get_time()):
             self._context.on_change()
         elif self._replica.detector.next_review_at <= now and not self._replica.idleness.is_sleeping:
@@ -109,7 +124,12 @@ class Gateway:
         reply = await self._refuse_on_error(functools.partial(self._serve_request, source, request))
         if isinstance(reply, BulkReply):
             return BulkReply(functools.partial(self._refuse_on_error, reply.produce))
+        if isinstance(reply, EntriesReply) and self._is_disconnected(source):
+            return EntriesReply(Segment(reply.segment.entries, ()), None)
         return reply
+
+    def _is_disconnected(self, key: Key) -> bool:
+        return self._history.state.is_finished and self._get_consortium().has_removed(key)
 
     def _restrict_to_committed_models(self, request: ModelChunkRequest) -> ModelChunkRequest:
         """An uncommitted merge differs from its round's model by an update, and a patch or a delta would reveal it."""
@@ -124,15 +144,30 @@ class Gateway:
     def _may_read_all(self, key: Key) -> bool:
         """The members may have ended a learner's or an evaluator's access while this peer had no quorum."""
         replica, state = self._replica, self._history.state
+        if key in state.members:
+            return not state.is_finished or self._get_consortium().is_current_member(key)
         is_current = replica.quorum.has_quorum and replica.log_confirmed_at >= replica.quorum.gained_at
-        return key in state.members or (replica.is_participant(key) and is_current and not state.needs_import)
+        return replica.is_participant(key) and is_current and not state.needs_import
+
+    def _is_permitted_for_member(self, key: Key, request: Request) -> bool:
+        state = self._history.state
+        if isinstance(request, FileRequest):
+            is_needed = not state.is_finished and request.file_id in list_settings_files(state.settings)
+            return is_needed or self._get_consortium().is_current_member(key)
+        if isinstance(request, ModelManifestRequest | ModelChunkRequest):
+            return self._may_read_all(key) or request.model_hash == state.model_hash
+        return isinstance(request, EntriesRequest | CheckpointRequest) or not self._is_disconnected(key)
 
     def _is_permitted(self, source: Key, request: Request) -> bool:
         members = self._history.state.members
         if self._replica.replication.fork is not None and not isinstance(request, EntriesRequest):
             return False
         if source in members:
-            return not isinstance(request, ForwardedRequest) or request.caller in members
+            if isinstance(request, ForwardedRequest):
+                # The leader sees a forwarded reply too.
+                keys = source, request.caller
+                return all(key in members and self._is_permitted_for_member(key, request.request) for key in keys)
+            return self._is_permitted_for_member(source, request)
         if isinstance(request, ModelSurveyRequest):
             return self._replica.is_participant(source)
         if self._may_read_all(source):

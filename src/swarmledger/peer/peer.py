@@ -24,6 +24,7 @@ from swarmledger.ledger.signing import Signer
 from swarmledger.ledger.state import create_initial_state
 from swarmledger.peer.commands import CommandSubmitter
 from swarmledger.peer.config import PeerConfig
+from swarmledger.peer.consortium_view import ConsortiumView
 from swarmledger.peer.data_path import DataPath
 from swarmledger.peer.disk_watchdog import DiskWatchdog
 from swarmledger.peer.dispatch import ConsortiumHandler, RequestDispatcher
@@ -87,6 +88,7 @@ class Peer:
         self.tasks = tasks = Tasks(self._handle_transient_error)
         self.stepper = Stepper(tasks, self._run_step)
         history = stored.history
+        self.consortium = ConsortiumView()
         self.record_import = RecordImport(stored)
         self.pending = PendingProposals(history, self.record_import.get_command_state())
 
@@ -108,6 +110,7 @@ class Peer:
             context,
             lambda *arguments: self._dispatcher.dispatch_request(*arguments),
             self.stepper.request_tick,
+            lambda: self.consortium,
         )
         self.links: Links = Links(signer.key, history.state.study_id, replica.process_id, gateway)
         # A route around a failed relay takes one tick to dial, and another to repeat the calls.
@@ -116,7 +119,7 @@ class Peer:
         self.dialer.on_connection_refused = gateway.handle_connection_refused
         self.router: Router = Router(self.links, self.dialer.request_link)
         self.rpc = rpc = Rpc(self.router, gateway, tasks.start_task, first_call_id=runtime.random.getrandbits(48))
-        self.commands = CommandSubmitter(signer, replica, rpc, self.stepper)
+        self.commands = CommandSubmitter(signer, replica, rpc, self.stepper, lambda: self.consortium)
         self._site_commands = SiteCommands(config.address, self.record_import, replica, self.commands, context)
 
         self.store: ModelStore = ModelStore(ModelFiles(disk, self.layout), history, context)
@@ -391,6 +394,8 @@ class Peer:
 
     def find_unmet_requirement(self) -> str | None:
         """Return why this site takes no update from its trainer in the open round, or None if it does."""
+        if self.consortium.has_removed(self.key) and not self.history.state.is_finished:
+            return "the consortium has removed this site"
         if (code := self.history.state.settings.code) and (cause := self.code_prohibitions.get(code)):
             return cause
         if self.config.require_secure_aggregation is None and self.consent.is_missing(self.key):

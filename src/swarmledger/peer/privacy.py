@@ -16,7 +16,7 @@ from swarmledger.ledger.commands.privacy import (
     count_reserved_steps,
     find_account,
 )
-from swarmledger.ledger.commands.privacy_records import PrivacyAccount, PrivacyDeclaration, ReserveSteps
+from swarmledger.ledger.commands.privacy_records import NoisySteps, PrivacyAccount, PrivacyDeclaration, ReserveSteps
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.settings import PrivacyBudget
 from swarmledger.peer.peer import Peer
@@ -47,8 +47,9 @@ async def reserve_steps(peer: Peer, declaration: PrivacyDeclaration, *, is_parti
         operation = None
         if reserved_count < declaration.step_count:
             require_recovery(peer)
+            other_totals = _list_other_totals(peer, account)
             operation = await peer.runtime.run_blocking(
-                functools.partial(_plan_reservation, budget, account, declaration, is_partial)
+                functools.partial(_plan_reservation, budget, account, other_totals, declaration, is_partial)
             )
         if operation is None:
             return {"step_count": min(reserved_count, declaration.step_count), "epsilon": account.epsilon}
@@ -83,8 +84,22 @@ def _check_progress(peer: Peer, request: UpdateRequest, declaration: PrivacyDecl
         )
 
 
+def _list_other_totals(peer: Peer, account: PrivacyAccount) -> list[NoisySteps]:
+    """Return what this site has spent in other accounts.
+
+    The study's ledger gives a new key under a new name its own account if it is a founder, or if 0.5.0 admitted it.
+    """
+    site_keys, accounts = peer.consortium.find_site_keys(peer.key), peer.history.state.command_state.privacy_accounts
+    others = (other for other in accounts if other is not account and not site_keys.isdisjoint(other.keys))
+    return [steps for other in others for steps in other.totals]
+
+
 def _plan_reservation(
-    budget: PrivacyBudget, account: PrivacyAccount, declaration: PrivacyDeclaration, is_partial: bool
+    budget: PrivacyBudget,
+    account: PrivacyAccount,
+    other_totals: list[NoisySteps],
+    declaration: PrivacyDeclaration,
+    is_partial: bool,
 ) -> ReserveSteps | None:
     """Return None if the budget permits no further step."""
     run_id, steps = declaration.run_id, declaration.steps
@@ -92,7 +107,7 @@ def _plan_reservation(
     def get_epsilon(step_count: int) -> float:
         totals = add_reservation(account, run_id, replace(steps, step_count=step_count)).totals
         # Another machine or version of the library may have computed the account's epsilon.
-        return max(account.epsilon, compute_epsilon(totals, budget.delta))
+        return max(account.epsilon, compute_epsilon((*totals, *other_totals), budget.delta))
 
     step_counts = range(count_reserved_steps(account, run_id, steps.mechanism) + 1, steps.step_count + 1)
     try:

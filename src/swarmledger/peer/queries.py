@@ -137,6 +137,8 @@ def require_admission(peer: Peer) -> None:
 def require_membership(peer: Peer) -> None:
     """A new or restored disk may lack the entry that admitted this site."""
     refuse_evaluator(peer)
+    if peer.history.state.is_finished and peer.consortium.has_removed(peer.key):
+        raise RequestError("not_member", f"the consortium has removed {peer.config.name!r}")
     if peer.key not in peer.history.state.members:
         require_known_end(peer)
         if peer.key in peer.history.state.former_evaluators:

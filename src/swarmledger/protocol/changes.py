@@ -284,6 +284,9 @@ def _check_order(state: StudyState, pending: PendingProposals, change: Change, w
         # One member must not be able to veto the finish.
         if not pending.has_majority(proposal_id):
             continue
+        # The members of a consortium's study approve its admissions automatically.
+        if pending.is_consortium_study and isinstance(pending.approved[proposal_id].change, JoinChange):
+            continue
         is_revert = isinstance(pending.approved[proposal_id].change, Revert)
         if is_final_change(state, change) or (is_revert and change == SetLifecycle("resume")):
             raise LedgerError(f"the approved proposal {proposal_id.hex()} must be applied or withdrawn first")

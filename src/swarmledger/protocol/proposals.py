@@ -28,6 +28,7 @@ class PendingProposals:
         """The proposals that were last applied, superseded or withdrawn by all, since this peer's start."""
         self.lapsed_ids: set[bytes] = set()
         """The pending proposals that lost their majority through a change of the members, since this peer's start."""
+        self.is_consortium_study = history.genesis.origin is not None
         self._history = history
         self._membership_hash = history.state.membership_hash
         self.index_state(command_state or history.state.command_state)
@@ -48,7 +49,9 @@ class PendingProposals:
             for proposal_id, proposal in self.proposals.items()
             if is_approved(proposal.change, self.approvers[proposal_id], state.members)
         }
-        changes = [proposal.change for proposal in self.approved.values()]
+        # A consortium's study approves admissions automatically, so no operator would withdraw one after the finish.
+        has_ended = state.is_finished and self.is_consortium_study
+        changes = [] if has_ended else [proposal.change for proposal in self.approved.values()]
         self.learners: dict[Key, Member] = {
             change.member.key: change.member for change in changes if isinstance(change, JoinChange)
         }

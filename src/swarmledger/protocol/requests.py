@@ -78,7 +78,13 @@ class ResumeRequest(Record, frozen=True, tag=71):
     study_id: bytes
 
 
-ConsortiumRequest = DraftRequest | ResumeRequest
+class AdmissionRequest(Record, frozen=True, tag=75):
+    """The reply is not empty if one of the proposal's studies would admit the caller now. Release 0.5.0 refuses it."""
+
+    proposal_id: bytes
+
+
+ConsortiumRequest = DraftRequest | ResumeRequest | AdmissionRequest
 
 
 class ModelCopiesRequest(Record, frozen=True, tag=40):

@@ -2,7 +2,7 @@
 
 A successor's initial model contains its predecessor's updates, so the answer needs every earlier study's ledger. Site
 IDs are those of one study. Across studies, two sites are one if they share a key or a name, which errs on the side of
-refusing a model.
+refusing a model. In a consortium, so are two that `find_site_keys` connects.
 """
 
 import contextlib
@@ -12,9 +12,11 @@ from typing import Any
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.governance import Revert
+from swarmledger.ledger.history import History
 from swarmledger.ledger.members import normalize_name
 from swarmledger.ledger.secure_mode import check_mode_separation
 from swarmledger.ledger.signing import Key, format_fingerprint
+from swarmledger.ledger.site_keys import find_site_keys
 from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.site_names import SiteNames
@@ -34,6 +36,7 @@ class _Study:
             raise SwarmLedgerError(f"the ledger in {reader.site.path} has forked: {reader.fork.describe()}")
         self.reader, self.history, self.sites = reader, reader.history, SiteNames(reader.history)
         self.name = reader.history.state.settings.name
+        self.consortium = _read_consortium(reader.site)
         self.withdrawn_ids: set[Key] = set()
         self.inherits_contribution = False
 
@@ -53,6 +56,16 @@ class _Study:
         return [] if (self.reader.site.path / DELETED_NAME).exists() else list(self.history.retained.model_hashes)
 
 
+def _read_consortium(site: Site) -> History | None:
+    """Return the consortium's ledger if it is complete. It links the keys that a study removes and admits apart."""
+    if site.config.is_consortium_study:
+        with contextlib.suppress(SwarmLedgerError), SiteReader(Site(site.root_path)) as reader:
+            reader.check_database()
+            reader.check_history(0)
+            return reader.history
+    return None
+
+
 def find_model_without(site: Site, site_texts: Sequence[str], predecessors: Sequence[Site]) -> dict[str, Any]:
     """Each of `site_texts` is a present or former name, fingerprint or site ID."""
     with contextlib.ExitStack() as stack:
@@ -64,6 +77,7 @@ def find_model_without(site: Site, site_texts: Sequence[str], predecessors: Sequ
                 raise SwarmLedgerError(
                     f"round {predecessor.round} in {directory.path} is not the one that was continued"
                 )
+        _check_consortium_ledgers(studies)
         for text in site_texts:
             _select_site(studies, text)
         _link_sites(studies)
@@ -78,6 +92,21 @@ def find_model_without(site: Site, site_texts: Sequence[str], predecessors: Sequ
             f"{format_list(site_texts)}; found a new study from the first initial model, with "
             "retention.keep_before_first_contribution = true"
         )
+
+
+def _check_consortium_ledgers(studies: Sequence[_Study]) -> None:
+    """Require the consortium's admission of every key, unless the studies have had only the first one's founders."""
+    key_sets = [{*study.history.departures, *study.history.state.members.keys} for study in studies]
+    founder_keys = {founder.key for founder in studies[-1].history.genesis.founders}
+    has_admission = any(keys - founder_keys for keys in key_sets)
+    consortia = [study.consortium for study in studies if study.consortium]
+    for study, keys in zip(studies, key_sets, strict=True):
+        if has_admission and study.history.genesis.origin is not None:
+            if not any(all(map(consortium.find_name, keys)) for consortium in consortia):
+                raise SwarmLedgerError(
+                    f"{study.reader.site.root_path} lacks the consortium's entries that show which keys of "
+                    f"{study.name} are one site; repeat this at a member whose peer has caught up"
+                )
 
 
 def _find_predecessor(study: _Study, study_id: bytes, candidates: Sequence[Site]) -> Site:
@@ -120,6 +149,8 @@ def _link_sites(studies: Sequence[_Study]) -> None:
         has_changed = False
         for study in studies:
             keys = {key for other in studies if other is not study for key in other.withdrawn_keys}
+            for consortium in filter(None, (other.consortium for other in studies)):
+                keys = keys.union(*(find_site_keys(consortium, key) for key in keys | study.withdrawn_keys))
             names = {name for other in studies if other is not study for name in other.withdrawn_names}
             # Within a study, the ledger tells two sites of one name apart.
             names -= study.withdrawn_names

@@ -1,0 +1,216 @@
+"""Keeps this site's approvals in a study equal to the plan of `membership.py`, and applies the consortium's removals.
+
+A command is created from the state to which it applies, once both ledgers are known to be current. `peer/gateway.py`
+says what a member still gets between its removal from the consortium and that from the study.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import NamedTuple
+
+from swarmledger.consortium.consent import submit_operation
+from swarmledger.consortium.membership import MembershipPlan, is_automatic_removal, list_removed_members
+from swarmledger.errors import RequestError
+from swarmledger.ledger.commands.approvals import has_capacity
+from swarmledger.ledger.commands.conflicts import is_contradiction
+from swarmledger.ledger.commands.records import ChangeApprovals
+from swarmledger.ledger.commands.study_records import RecordFinish, StudyProposal
+from swarmledger.ledger.governance import Change, JoinChange, MembershipChange, Proposal, RemoveMember, ReplaceMember
+from swarmledger.ledger.members import Member
+from swarmledger.ledger.signing import Key
+from swarmledger.ledger.site_keys import find_site_keys
+from swarmledger.ledger.state import StudyState
+from swarmledger.peer.approval_checks import check_proposal
+from swarmledger.peer.consortium_view import ConsortiumView
+from swarmledger.peer.peer import Peer
+from swarmledger.peer.queries import get_latest_round, has_left_study, wait_for_leader_log
+from swarmledger.peer.view import get_peer_state
+from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.text import format_list
+
+_POLL_SECONDS = 0.5
+
+
+class _PlannedCommand(NamedTuple):
+    operation: ChangeApprovals
+    errors: list[RequestError]
+    """Why further planned changes cannot be approved."""
+
+
+class MemberReconciler(ConsortiumView):
+    def __init__(self, root: Peer, peer: Peer, find_study: Callable[[], tuple[StudyProposal, int] | None]) -> None:
+        """`find_study` returns the study's proposal and its index in that, unless `root` is still catching up.
+
+        Create it before `peer` handles its first request.
+        """
+        self.obstacle: str | None = None
+        """Why the last approval has failed."""
+        self._root = root
+        self._peer = peer
+        self._find_study = find_study
+        self._removal_rounds = {member.key: 0 for member in list_removed_members(root.history, peer.history)}
+        """The study's open round when this peer learned of each removal from the consortium, or 0 before its start."""
+        self._passed_acceptance_times: dict[Key, float] = {}
+        peer.consortium = self
+
+    def has_removed(self, key: Key) -> bool:
+        """A restored ledger of the consortium may end before this site's own readmission."""
+        root = self._root
+        is_removed = key in root.history.departures and key in self._peer.history.state.members
+        return is_removed and (key != root.key or has_left_study(root))
+
+    def is_current_member(self, key: Key) -> bool:
+        """A site that was offline may be about to learn of a removal."""
+        return get_peer_state(self._root) != "recovering" and not self.has_removed(key)
+
+    def find_site_keys(self, key: Key) -> set[Key]:
+        history = self._root.history
+        if not history.is_complete or history.find_name(key) is None:
+            raise RequestError(
+                "recovering", "this peer is fetching the consortium's entries with the site's other keys"
+            )
+        return find_site_keys(history, key)
+
+    def is_automatic(self, change: Change) -> bool:
+        return change in self._plan_changes(self._peer.pending)
+
+    async def run(self) -> None:
+        root, peer, handled_version, disconnected_members = self._root, self._peer, None, list[Member]()
+
+        def get_version() -> object:
+            changes = (proposal.change for proposal in peer.pending.proposals.values())
+            joiner_keys = {change.member.key for change in changes if isinstance(change, ReplaceMember)}
+            return (
+                root.history.state.position,
+                peer.history.state.position,
+                root.history.is_complete,
+                {key for key in joiner_keys if key in root.replica.detector.online},
+                dict(root.removal_readiness.acceptance_times),
+            )
+
+        def needs_poll() -> bool:
+            return not peer.replica.idleness.is_sleeping or get_version() != handled_version
+
+        while True:
+            if (version := get_version()) != handled_version:
+                removed = self._record_removals()
+                if peer.history.state.is_finished and removed != disconnected_members:
+                    disconnected_members = removed
+                    peer.links.refresh_authorization()
+                try:
+                    await self._reconcile_study()
+                    handled_version, self.obstacle = version, None
+                except RequestError as error:
+                    self.obstacle = str(error)
+                    await asyncio.sleep(peer.replica.detector.timeout_seconds / 2)
+                self._pass_loss_acceptances()
+            await asyncio.sleep(_POLL_SECONDS)
+            await root.stepper.wait_until(needs_poll)
+
+    def find_update_hold(self, round_number: int) -> str | None:
+        """Return why this site sends no update for a round.
+
+        A removed site sends none. The others finish the open round, whose entry normally removes it.
+        """
+        state, removed, rounds = self._peer.history.state, self._record_removals(), self._removal_rounds
+        if not removed or state.is_finished:
+            return None
+        if round_number <= (state.round if self._peer.key in rounds else min(rounds.values())):
+            return None
+        return (
+            f"the consortium has removed {format_list([member.name for member in removed])}, so this site sends no "
+            f"update until the study has applied that{f': {self.obstacle}' if self.obstacle else ''}"
+        )
+
+    def describe_delay(self) -> str | None:
+        """Return why the study's members differ from the consortium's, unless the open round will resolve that."""
+        state = self._peer.history.state
+        if state.needs_first_updates and state.is_training and len(state.members) < state.min_updates:
+            return (
+                f"the first merge needs all {state.min_updates} founders, and one has left; its new key can approve "
+                "the study, or a majority can run `swarmledger study set STUDY_DIR min_first_updates=` if no other "
+                "secure study with this initial model has merged, and do so in all of them"
+            )
+        return self.find_update_hold(state.round + 1 + bool(self.obstacle))
+
+    def _record_removals(self) -> list[Member]:
+        """Return the study's members that the consortium has removed."""
+        removed, state = list_removed_members(self._root.history, self._peer.history), self._peer.history.state
+        self._removal_rounds = {item.key: self._removal_rounds.get(item.key, state.round + 1) for item in removed}
+        return removed
+
+    async def _reconcile_study(self) -> None:
+        root, peer = self._root, self._peer
+        if (found := self._find_study()) is None:
+            return
+        proposal, index = found
+        if (state := peer.history.state).is_finished:
+            if not proposal.studies[index].final_keys and proposal.find_consent(root.key):
+                await submit_operation(root, RecordFinish(state.study_id, state.members.keys), self._is_finish_recorded)
+        elif self._plan_command(state) != (ChangeApprovals(), []):
+            # A restored site would otherwise approve members that have left, or remove one that has returned.
+            if not has_left_study(root):
+                await get_latest_round(root)
+            await get_latest_round(peer)
+            await wait_for_leader_log(peer)
+            if self._plan_command(peer.history.state).operation != ChangeApprovals():
+                await peer.commands.submit_command(lambda base: self._plan_command(base).operation)
+            if errors := self._plan_command(peer.history.state).errors:
+                raise errors[0]
+
+    def _is_finish_recorded(self) -> bool:
+        found = self._find_study()
+        return found is None or bool(found[0].studies[found[1]].final_keys)
+
+    def _plan_changes(self, pending: PendingProposals) -> list[MembershipChange]:
+        """A removed site's ledger of the consortium has ended, so that site approves only its own removal."""
+        root, peer, found = self._root, self._peer, self._find_study()
+        if found is None or peer.key not in peer.history.state.members or peer.history.state.is_finished:
+            return []
+        is_member = root.key in root.history.state.members
+        plan = MembershipPlan(root.history, peer.history, pending, found[0])
+        changes = plan.list_changes(found[1], root.replica.detector.online if is_member else ())
+        if is_member:
+            return changes
+        own_removals = [item for item in changes if isinstance(item, RemoveMember) and item.key == peer.key]
+        return list(own_removals) if has_left_study(root) else []
+
+    def _plan_command(self, state: StudyState) -> _PlannedCommand:
+        """`state` differs from the peer's only by this site's uncommitted commands."""
+        peer = self._peer
+        pending = peer.pending if state is peer.history.state else PendingProposals(peer.history, state.command_state)
+        own_changes = [proposal.change for proposal in pending.select_approved_by(peer.key).values()]
+        changes, approved, errors = self._plan_changes(pending), list[Proposal](), []
+        proposal_count = len(pending.proposals)
+        for proposal in (pending.select_proposal(change) for change in changes if change not in own_changes):
+            # An approval would replace the operator's, so it is given only if the proposal needs it.
+            is_replacing = any(is_contradiction(state.settings, proposal.change, other) for other in own_changes)
+            if is_replacing and proposal in pending.approved.values():
+                continue
+            is_new = proposal not in pending.proposals.values()
+            try:
+                check_proposal(peer, proposal)
+                if is_new and not has_capacity(proposal_count, proposal.change):
+                    raise RequestError("too_many_requests", f"{proposal_count} proposals are pending")
+            except RequestError as error:
+                errors.append(error)
+            else:
+                approved.append(proposal)
+                proposal_count += is_new
+        withdrawn = tuple(change for change in own_changes if change not in changes and self._is_obsolete(change))
+        return _PlannedCommand(ChangeApprovals(tuple(approved), withdrawn=withdrawn), errors)
+
+    def _is_obsolete(self, change: Change) -> bool:
+        """Return whether an approval of `change`, which is not planned, must end. Any other is the operator's."""
+        has_joiner_left = isinstance(change, JoinChange) and change.member.key in self._root.history.departures
+        return has_joiner_left or is_automatic_removal(change)
+
+    def _pass_loss_acceptances(self) -> None:
+        """Apply each `--accept-model-loss` of the consortium once, when this site approves that removal here."""
+        peer, acceptance_times = self._peer, self._root.removal_readiness.acceptance_times
+        for proposal in peer.pending.select_approved_by(peer.key).values() if acceptance_times else ():
+            if isinstance(change := proposal.change, RemoveMember | ReplaceMember) and self.has_removed(change.key):
+                if acceptance_times.get(change.key) not in (None, self._passed_acceptance_times.get(change.key)):
+                    self._passed_acceptance_times[change.key] = acceptance_times[change.key]
+                    peer.removal_readiness.accept_model_loss(change)
+                    peer.stepper.wake()

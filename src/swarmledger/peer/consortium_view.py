@@ -1,0 +1,29 @@
+"""What a study's peer takes from its consortium, whose ledger is not a part of the study's."""
+
+from swarmledger.ledger.commands.records import ChangeApprovals, Operation, SetAddress
+from swarmledger.ledger.governance import Change
+from swarmledger.ledger.signing import Key
+
+
+class ConsortiumView:
+    """These results are those of a study without a consortium. `consortium/reconciler.py` overrides them."""
+
+    def has_removed(self, key: Key) -> bool:
+        """Return whether `key` is a member of the study that the consortium has removed."""
+        return False
+
+    def is_current_member(self, key: Key) -> bool:
+        """Return whether the study's member `key` is known to be in the consortium."""
+        return not self.has_removed(key)
+
+    def may_sign(self, key: Key, operation: Operation) -> bool:
+        """A removed member may only help the study to apply its removal."""
+        return isinstance(operation, ChangeApprovals | SetAddress) or not self.has_removed(key)
+
+    def find_site_keys(self, key: Key) -> set[Key]:
+        """Return all keys of the site of `key`. Raises RequestError while they are unknown."""
+        return {key}
+
+    def is_automatic(self, change: Change) -> bool:
+        """Return whether this peer approves `change` without its operator, and would do so again."""
+        return False

@@ -1,0 +1,128 @@
+"""Removals and key replacements in the consortium neither stop a study nor leave a key with rights in it."""
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from harness.polling import wait_until
+from harness.processes import run_command, run_json_command
+from swarmledger import Client
+from swarmledger.errors import SwarmLedgerError
+from tests.cli.test_withdrawal import merge_updates
+from tests.consortium.test_membership import apply_change, approve_studies, replace_key, wait_for_members
+from tests.support.cluster import create_weights
+
+pytestmark = pytest.mark.slow
+
+MANUAL_ROUNDS = {"close_early": True, "round_interval_seconds": 600}
+
+
+def request_change(peers, **body):
+    for peer in peers:
+        wait_until(lambda peer=peer: peer.request("POST", "/v1/proposals", body), f"the approval of {peer.name}")
+
+
+def test_successive_key_replacements_keep_the_majority_of_a_study(create_consortium):
+    consortium = create_consortium(3)
+    study, sites = consortium.create_study("study", min_updates=2), consortium.peers[:]
+    study.start_trainers()
+    study.wait_for_round(2)
+    for index in range(2):
+        sites[index] = replace_key(consortium, sites[index], [site for site in sites if site is not sites[index]])
+        joiner = consortium.add_study_peer(study, "study", sites[index])
+        study.start_trainers([joiner])
+        wait_until(lambda joiner=joiner: joiner.get_status()["voting"], "the vote of the new key")
+    study.wait_for_more_rounds(2, study[2:])
+
+
+def test_single_request_to_remove_a_site_yields_to_the_consortium(create_consortium):
+    consortium = create_consortium(4)
+    study = consortium.create_study("study", start_paused=True)
+    study.wait_for_all_voters()
+    consortium[3].kill()
+    request_change(study[:1], type="remove", member=study[3].name)
+    apply_change(consortium, consortium[:3], "remove", study[3].name)
+    wait_for_members(study[0], study[:3])
+
+
+def test_round_does_not_wait_for_the_update_of_a_removed_site(create_consortium):
+    consortium = create_consortium(4)
+    study = consortium.create_study("study", min_updates=3, **MANUAL_ROUNDS)
+    round_number = merge_updates(study, study.peers) + 1
+    run_command("member", "remove", consortium[3].path, consortium[3].name)
+    consortium[3].wait_for_state("removed")
+    for peer in study[:3]:
+        wait_until(
+            lambda peer=peer: peer.get_status()["committed_round"] >= round_number or peer.submit_update(round_number)
+        )
+    study.wait_for_round(round_number, study[:3])
+    reasons = {item["member"]: item["reason"] for item in study[0].get_entry(round_number)["excluded"]}
+    assert reasons == {study[3].name: "update_refused"}
+
+
+def test_accepted_model_loss_reaches_the_studies(create_consortium):
+    consortium = create_consortium(3)
+    study = consortium.create_study("study")
+    study.start_trainers()
+    model_hash = study[0].get_entry(wait_until(lambda: study[0].get_status()["last_merged_round"]))["model_hash"]
+    study.wait_for_more_rounds(3)
+    for site in consortium:
+        site.stop()
+    for peer in study[:2]:
+        (peer.path / "data" / "models" / f"{model_hash}.safetensors").unlink(missing_ok=True)
+    consortium.start(consortium[:2])
+    request_change(consortium[:2], type="remove", member=study[2].name, accept_model_loss=True)
+    wait_for_members(study[0], study[:2])
+
+
+def test_removed_site_gets_no_later_model_and_changes_no_score_of_a_finished_study(create_consortium, tmp_path):
+    consortium = create_consortium(4)
+    study = consortium.create_study("study", max_rounds=1, **MANUAL_ROUNDS)
+    merge_updates(study, study.peers)
+    study[3].wait_for_state("finished")
+    apply_change(consortium, consortium[:3], "remove", study[3].name)
+    consortium[3].wait_for_state("removed")
+    safetensors.numpy.save_file(create_weights() | {"weight": np.ones(4096, np.float32)}, tmp_path / "baseline")
+    arguments = study[0].path, tmp_path / "baseline", "--name", "baseline", "--all-tensors"
+    model_hash = run_json_command("model", "publish", *arguments)["model_hash"]
+    with pytest.raises(SwarmLedgerError, match="the consortium has removed"):
+        Client(study[3].path).submit_evaluation(1, {"test_auc": 0.1}, 900)
+
+    def export_model(peer):
+        arguments = peer.path, "--model-hash", model_hash, "--output", tmp_path / f"{peer.name}.safetensors"
+        return run_command("export", *arguments, check=False).returncode == 0
+
+    for peer in study[:3]:
+        wait_until(lambda peer=peer: export_model(peer), f"the copy at {peer.name}")
+    assert not export_model(study[3])
+
+
+def test_audit_follows_a_replacement_under_a_new_name(create_consortium):
+    consortium = create_consortium(3)
+    study = consortium.create_study("study", min_updates=2)
+    study.start_trainers()
+    wait_until(lambda: study[2].get_status()["last_merged_round"], "a merged update of the old key")
+    newcomer = replace_key(consortium, consortium[2], consortium[:2], "renamed")
+    wait_for_members(study[0], study[:2])
+    approve_studies(newcomer)
+    wait_for_members(study[0], [*study[:2], newcomer])
+    results = [run_json_command("audit", study[0].path, "--without", name) for name in ("renamed", study[2].name)]
+    assert results[0]["without"] == results[1]["without"] == ["renamed", study[2].name]
+    assert results[0]["round"] == results[1]["round"] < study[0].get_status()["last_merged_round"]
+
+
+def test_renamed_founder_of_a_successor_keeps_its_spending(create_consortium):
+    pytest.importorskip("dp_accounting")
+    from tests.faults.test_privacy import BUDGET, MAX_STEP_COUNT, take_steps
+
+    consortium = create_consortium(3)
+    first = consortium.create_study("first", start_paused=True, privacy=BUDGET)
+    assert take_steps(first[2], 4) == 4
+    request_change(first[:2], type="finish")
+    first[0].wait_for_state("finished")
+    options = "--continue-from", first[0].path, "--round", 0
+    proposal_id = consortium.propose_study("second", *options, start_paused=True, privacy=BUDGET)
+    newcomer = replace_key(consortium, consortium[2], consortium[:2], "renamed")
+    consortium.approve_proposal(proposal_id, [newcomer, consortium[1]])
+    second = consortium.get_study("second", [*consortium[:2], newcomer])
+    assert take_steps(second[2], 100) == MAX_STEP_COUNT - 4
