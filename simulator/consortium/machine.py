@@ -173,9 +173,10 @@ class Machine:
         async with host.run_peer(site, is_restored=self.is_restored) as root:
             self.is_restored = False
             supervisor = StudySupervisor(site, cast(PeerHost, host), root.peer)
-            async with supervisor.host_studies():
-                self.supervisor = supervisor
-                await root.run_until_failure(supervisor.run())
+            with host.api_listener.open_endpoint(site):
+                async with supervisor.host_studies():
+                    self.supervisor = supervisor
+                    await root.run_until_failure(supervisor.run())
 
 
 class _HostedPeer(NamedTuple):
