@@ -105,7 +105,7 @@ def test_rounds_that_close_early_do_not_outrun_the_joiners_that_a_majority_needs
             study.fabric.set_bandwidth(site.host, 20_000)
         await wait_until(study, start_replacement_and_additions(study).done, "the changes", 250)
         assert_models_are_on_a_majority(study)
-        assert sum(bool(entry.updates) for entry in study.checker.entries.values()) > first_round + 3
+        assert 3 < study.checker.state.round - first_round < 15
 
     settings = {"round_interval_seconds": 20.0, "close_early": True, "outbound_only_indices": (3, 4, 5)}
     assert_scenario_passes(run_scenario, 3, joiner_count=3, parameter_count=20_000, **settings)

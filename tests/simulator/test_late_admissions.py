@@ -9,6 +9,8 @@ from simulator.operators import apply_change
 from simulator.study import Study
 from swarmledger.ledger.genesis import StudyOrigin
 from swarmledger.ledger.governance import AddMember, SetLifecycle, SetSettings
+from swarmledger.peer.approvals import list_proposals
+from swarmledger.peer.view import create_view
 from tests.simulator.scenarios import assert_scenario_passes, wait_until
 from tests.simulator.test_model_handover import start_join
 
@@ -60,6 +62,8 @@ def test_another_change_admits_a_late_site_to_a_paused_study():
     async def run_scenario(study):
         await approve_late(study, study.sites[3:])
         assert study.checker.state.round == 0
+        (proposal,) = list_proposals(create_view(study.sites[0].peer))
+        assert "higher max_rounds" in proposal["deferral_reason"]
         await apply_change(study, SetSettings({"max_rounds": 4}))
         assert study.checker.state.round == 1 and study.members == study.sites
 

@@ -59,6 +59,7 @@ from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import REPETITION_REASON, describe_pruned_target, is_target_pruned, select_changes
 from swarmledger.protocol.proposals import PendingProposals, is_unsupported, list_proposal_ids, needs_repetition
 from swarmledger.protocol.requests import DeferralRequest
+from swarmledger.replica.late_admissions import LATE_ADMISSION_REASON, is_late_admission
 from swarmledger.transport.rpc import RpcError
 
 
@@ -261,6 +262,9 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
             reasons[proposal_id] = REPETITION_REASON
         if isinstance(change, Revert) and is_target_pruned(view.history, change.round):
             reasons[proposal_id] = describe_pruned_target(change.round)
+        is_merging = view.state.is_training and view.state.median_distance
+        if is_approved and not is_merging and is_late_admission(view.history, change):
+            reasons.setdefault(proposal_id, LATE_ADMISSION_REASON)
         valid_approvers = pending.approvers.get(applicable_id, set())
         descriptions.append(
             {

@@ -93,6 +93,11 @@ class Planner:
         return self._collector.awaited_keys
 
     @property
+    def recovering_keys(self) -> Set[Key]:
+        """The members and learners that were downloading a committed model at the last update of the plan."""
+        return self._table.recovering
+
+    @property
     def excluded_updates(self) -> tuple[UpdateHeader, ...]:
         return self._collector.excluded_updates
 

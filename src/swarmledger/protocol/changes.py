@@ -36,7 +36,6 @@ from swarmledger.protocol.handover_copies import (
     MISSING_FILE_REASON,
     check_file_copies,
     count_missing_models,
-    list_lagging_keys,
 )
 from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
 from swarmledger.protocol.reports import Status, get_proposal_prefix
@@ -54,10 +53,8 @@ class ChangeSet(NamedTuple):
     configuration: Configuration
     """The result of applying `proposals` and `claims`."""
     deferral_reasons: dict[bytes, str]
-    lacks_models: bool
-    """Whether a change of the members is deferred, and no majority of its next members holds some retained model."""
-    lagging_keys: set[Key]
-    """Those of such next members that the rounds outrun."""
+    unprepared_keys: set[Key]
+    """The next members of each change that is deferred while no majority of them holds some retained model."""
 
     @property
     def changes_members(self) -> bool:
@@ -98,7 +95,7 @@ def _select_changes(
     state, selected, reasons = history.state, dict[bytes, Proposal](), {}
     configuration, waiting_ids = state.configuration, list[bytes]()
     online = {key: seen.status for key, seen in observations.items()}
-    lacks_models, lagging_keys = False, set[Key]()
+    unprepared_keys = set[Key]()
     for proposal_id, proposal in sorted(pending.approved.items(), key=lambda item: _get_order(state, item[1].change)):
         try:
             next_configuration = _apply_checked_proposal(history, configuration, proposal)
@@ -127,8 +124,7 @@ def _select_changes(
                 members = next_configuration.members
                 _check_presence(proposal.change, members, online)
                 if missing_count := count_missing_models(state, members, observations):
-                    lacks_models = True
-                    lagging_keys.update(list_lagging_keys(state, members, observations))
+                    unprepared_keys.update(members.keys)
                 _check_readiness(state, proposal_id, proposal.change, members, online)
                 if missing_count:
                     raise LedgerError(
@@ -146,7 +142,7 @@ def _select_changes(
             configuration, selected[proposal_id] = next_configuration, proposal
     claims = select_claims(state.study_id, configuration.members, online)
     configuration = apply_changes(configuration, (), claims)
-    return ChangeSet(selected, claims, configuration, reasons, lacks_models, lagging_keys), waiting_ids
+    return ChangeSet(selected, claims, configuration, reasons, unprepared_keys), waiting_ids
 
 
 def select_revert(history: History, pending: PendingProposals) -> Revert | None:

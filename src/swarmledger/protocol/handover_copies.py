@@ -14,7 +14,7 @@ from swarmledger.ledger.shared_files import get_model_id
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.model_copy_count import count_reports, decode_rounds
+from swarmledger.protocol.model_copy_count import count_reports
 from swarmledger.protocol.reports import Status
 
 MISSING_FILE_REASON = "a majority of the next members has not stored the code or a published model yet"
@@ -34,16 +34,6 @@ def count_missing_models(state: StudyState, members: MemberSet, online: Mapping[
         is_lost = (held_counts == 0) & (count_reports(current_reports, state.round)[1] >= members.majority)
         is_missing[:-1] &= ~is_lost[:-1]
     return int(np.count_nonzero(is_missing))
-
-
-def list_lagging_keys(state: StudyState, members: MemberSet, online: Mapping[Key, Observation]) -> list[Key]:
-    """Return those of `members` whose downloads, or whose reports of them, are slower than the rounds."""
-
-    def is_lagging(seen: Observation) -> bool:
-        is_reported = len(decode_rounds(seen.progress.missing_rounds, state.round)) > seen.status.committed_round
-        return seen.status.is_catching_up or not is_reported
-
-    return [key for key, seen in online.items() if key in members and is_lagging(seen)]
 
 
 def check_file_copies(

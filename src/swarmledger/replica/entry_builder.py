@@ -1,7 +1,6 @@
 """What a leader proposes when phase 1 leaves it the choice: a decision, a revert, or the entry of the merge."""
 
 import functools
-import logging
 import math
 from collections.abc import Container, Set
 
@@ -11,7 +10,7 @@ from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader
 from swarmledger.ledger.commands.model_records import PublishModel
 from swarmledger.ledger.entry import Decision, Entry, ExclusionReason
-from swarmledger.ledger.governance import MembershipChange, Revert
+from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.masking_keys import MaskingKeys, select_masking_keys
 from swarmledger.ledger.signing import Key
@@ -30,11 +29,9 @@ from swarmledger.protocol.reports import ModelId
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.command_queue import CommandQueue
+from swarmledger.replica.handover_delay import HandoverDelay
 from swarmledger.replica.late_admissions import LateAdmissions
 from swarmledger.replica.reachability import ReachabilityMonitor
-from swarmledger.text import format_list
-
-logger = logging.getLogger(__name__)
 
 
 class EntryBuilder:
@@ -75,8 +72,7 @@ class EntryBuilder:
         self._handover_started_at: float | None = None
         self._is_storing_model = False
         """Whether the handover waits for the model, and not only for the last decision."""
-        self._models_missing_at: float | None = None
-        """When the next members last lacked a retained model, once the entry has begun to wait for that."""
+        self._handover_delay = HandoverDelay(history, self._detector, now)
         self._revert_started_at: float | None = None
         self._claims_seen_at: float | None = None
         self._entry_ready_at: float | None = None
@@ -84,6 +80,7 @@ class EntryBuilder:
     def build_value(self, deadline: float, now: float) -> Entry | Decision | None:
         state = self._history.state
         self._is_planning = False
+        self._handover_delay.record_downloads(self.planner.recovering_keys, now)
         if state.is_finished or state.needs_import or list_blocking_ids(self._history, self._environment.get_pending()):
             self.waited_at = now
             return self._build_decision(now)
@@ -268,7 +265,7 @@ class EntryBuilder:
         is_counted_anyway = plan.updates or plan.commits_base_model
         if not is_counted_anyway and self._late_admissions.should_defer(changes, now, is_stalled=bool(plan.stall)):
             changes = select_model_changes(self._history, pending, online, allows_membership=False)
-        if plan.updates and now < deadline and self._should_wait_for_models(changes, now):
+        if plan.updates and now < deadline and self._handover_delay.should_wait(changes, pending, now):
             self._is_storing_model = True
             self.required_model, self._handover_started_at = model, self._handover_started_at or now
             return None
@@ -284,27 +281,6 @@ class EntryBuilder:
                 return None
             changes = select_model_changes(self._history, pending, online, allows_membership=False)
         return self._create_entry(model, changes, now, is_revert=revert is not None)
-
-    def _should_wait_for_models(self, changes: ChangeSet, now: float) -> bool:
-        """Rounds that end before their deadline could add models faster than the next members download them.
-
-        The wait outlasts the downloads by a failure timeout, in which those members survey the copies and report.
-        """
-        if changes.lagging_keys and self._models_missing_at is None:
-            self._models_missing_at = now
-            online = self._detector.online
-            if keys := [key for key in changes.lagging_keys if online[key].status.is_catching_up]:
-                state, learners = self._history.state, self._environment.get_pending().learners
-                names = format_list(sorted((learners.get(key) or state.members.get_member(key)).name for key in keys))
-                message = "round %d may last until its deadline: a change of the members needs the downloads of %s"
-                logger.warning(message, state.round + 1, names)
-        if self._models_missing_at is None:
-            return False
-        if changes.lacks_models:
-            self._models_missing_at = now
-        approved = self._environment.get_pending().approved
-        is_deferred = any(isinstance(approved[key].change, MembershipChange) for key in changes.deferral_reasons)
-        return is_deferred and now < self._models_missing_at + self._detector.timeout_seconds
 
     def _select_masking_keys(self, changes: ChangeSet) -> MaskingKeys:
         if not changes.configuration.settings.secure_aggregation:
