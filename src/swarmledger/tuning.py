@@ -299,11 +299,12 @@ MIN_COMMAND_TIMEOUT_SECONDS = 20.0
 MAX_MISSED_COMMIT_COUNT = 2
 MAX_BATCH_COMMAND_COUNT = 64
 MAX_DECISION_COMMAND_BYTES = MIB
-# These bound the size of an entry, which repeats its round's decisions. A paused round that reaches one ends.
-MAX_DECISION_COUNT = 1000
+# Bounds the size of an entry, which repeats its round's decisions. See `replica/command_limits.py`.
 MAX_ROUND_COMMAND_BYTES = 8 * MIB
-# No entry repeats the decisions after the finish, so only memory limits them.
-FINISHED_LOG_LIMIT_FACTOR = 32
+# No entry repeats the decisions after the finish, so only memory limits them and their certificates.
+MAX_STORED_DECISION_BYTES = 256 * MIB
+# Beyond those limits, each member has an equal share of this for the commands that add no data.
+CONTROL_COMMAND_BYTES = 32 * MIB
 MAX_FINISHED_SITE_COMMAND_COUNT = 2048
 
 # A deadline waits only for a download that can still end within the rounds of a catch-up.

@@ -118,7 +118,7 @@ def test_original_whose_copy_may_have_voted_is_reported_and_cannot_be_confirmed(
 
 def test_reboot_beyond_the_limit_of_decisions_is_recorded_in_a_paused_study():
     async def run_scenario(study):
-        tuning.MAX_DECISION_COUNT, study.is_healed, site = 2, True, study.sites[2]
+        tuning.MAX_ROUND_COMMAND_BYTES, study.is_healed, site = 200, True, study.sites[2]
         await apply_change(study, SetLifecycle("pause"))
         paused_round = study.checker.state.round
         for _ in range(4):
@@ -126,7 +126,7 @@ def test_reboot_beyond_the_limit_of_decisions_is_recorded_in_a_paused_study():
             reboot_site(study, site)
             await wait_until(study, lambda: site.peer and site.peer.replica.voter.is_trusted, "the vote")
         await asyncio.sleep(20)
-        assert study.checker.state.round == paused_round + 1
+        assert site.peer.replica.commands.limits.is_log_full and study.checker.state.round == paused_round
 
     assert_scenario_passes(run_scenario, 3)
 

@@ -3,12 +3,14 @@
 A site has one batch in flight. Each command is created from the state after the site's earlier ones, and its sequence
 number makes it valid only there. If another command takes that number, such as one of a failed request or of a lost
 disk, the command is created again. So no signed command needs to be stored, and a site's last request always wins.
+
+A command that a full log blocks (`replica/command_limits.py`) waits for the entry, but never delays one that is not.
 """
 
 import asyncio
 import dataclasses
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from swarmledger import tuning
 from swarmledger.errors import RequestError
@@ -17,11 +19,12 @@ from swarmledger.ledger.commands.privacy import check_private_operation
 from swarmledger.ledger.commands.records import Command, Operation, sign_command
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.entry import Decision, Entry, Position
-from swarmledger.ledger.signing import Signer
+from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState, apply_decision
 from swarmledger.peer.consortium_view import ConsortiumView
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.messages import CommandBatch
+from swarmledger.replica.command_limits import is_data_operation
 from swarmledger.replica.replica import Replica
 from swarmledger.transport.rpc import Rpc
 
@@ -38,6 +41,8 @@ class _Request:
     is_committed: bool = False
     handover: tuple[Position, float] | None = None
     """If the command's entry changes the members, the position after it, and the time of its commit."""
+    blocked_round: int | None = None
+    """The last committed round when a full log blocked the command."""
     error: RequestError | None = None
 
 
@@ -73,7 +78,7 @@ class CommandSubmitter:
             while not await self._stepper.wait_until(
                 lambda: self._is_durable(request) or is_obsolete() or request.error, self._replica.detector.tick_seconds
             ):
-                self._check_timeout(self._get_time() - request.waiting_since)
+                self._check_timeout(request)
         finally:
             self._requests.pop(request, None)
         if request.error is not None and not is_obsolete():
@@ -100,8 +105,10 @@ class CommandSubmitter:
     def send_batch(self) -> None:
         """Call this in each step."""
         replica, now = self._replica, self._get_time()
+        if self._is_blocked(self._batch):
+            self._refuse_blocked_batch()
         if self._requests.keys().isdisjoint(self._batch) or not self._is_batch_valid():
-            self._batch, self._destination = self._create_batch(), None
+            self._batch, self._destination = self._create_batch(self._requests), None
         leader, directive = replica.election.expected_leader, replica.election.directive
         # A leader that lacks an entry or a decision refuses the batch, so each of its instances gets it again.
         destination = leader, directive.prepare if directive else None
@@ -128,14 +135,14 @@ class CommandSubmitter:
         is_prepared = directive is not None and directive.prepare.position == position and directive.is_unconstrained
         return is_prepared or state.position > position
 
-    def _check_timeout(self, waited_seconds: float) -> None:
+    def _check_timeout(self, request: _Request) -> None:
         replica, timeout_seconds = self._replica, self._replica.detector.timeout_seconds
         if replica.quorum.has_quorum:
             timeout_seconds = max(tuning.STALL_TIMEOUTS * timeout_seconds, tuning.MIN_COMMAND_TIMEOUT_SECONDS)
-        if waited_seconds < timeout_seconds:
+        if self._get_time() - request.waiting_since < timeout_seconds:
             return
-        if replica.commands.is_round_full:
-            raise RequestError("too_many_requests", "the members' requests since the last round exceed the limit")
+        if request.blocked_round == replica.history.state.round:
+            raise _create_limit_error(replica.history.state)
         raise RequestError(
             "no_quorum",
             "a majority of the members has not committed this request yet; it may take effect, so repeat it",
@@ -151,22 +158,55 @@ class CommandSubmitter:
             self._checked_state = state
         return True
 
-    def _create_batch(self) -> dict[_Request, Command]:
+    def _is_blocked(self, batch: dict[_Request, Command]) -> bool:
+        return any(map(self._replica.commands.limits.needs_entry, batch.values()))
+
+    def _is_entry_expected(self, commands: Iterable[Command]) -> bool:
+        return self._replica.history.state.is_training or self._replica.commands.limits.may_end_round(commands)
+
+    def _refuse_blocked_batch(self) -> None:
+        """Fail the requests in flight if no entry will carry them, or if they delay a command that is not blocked.
+
+        They cannot be signed again, because the leader may still commit their batch.
+        """
+        state = self._replica.history.state
+        for request in self._batch:
+            request.blocked_round = state.round
+        next_batch = self._create_batch(item for item in self._requests if item.blocked_round != state.round)
+        if (next_batch and not self._is_blocked(next_batch)) or not self._is_entry_expected(self._batch.values()):
+            for request in self._batch.keys() & self._requests.keys():
+                self._fail_request(request, _create_limit_error(state))
+
+    def _fail_request(self, request: _Request, error: RequestError) -> None:
+        request.error = error
+        del self._requests[request]
+
+    def _create_batch(self, requests: Iterable[_Request]) -> dict[_Request, Command]:
+        """The leader takes a batch whole, so it never mixes commands that add data with others."""
         state, batch, byte_count = self._replica.history.state, dict[_Request, Command](), 0
         if not self._replica.quorum.has_caught_up:
             return batch
-        for request in [request for request in self._requests if request.is_import or not state.needs_import]:
+        blocked_batch: dict[_Request, Command] = {}
+        for request in [request for request in requests if request.is_import or not state.needs_import]:
             try:
-                batch[request] = command = self._create_command(state, request)
+                command = self._create_command(state, request)
             except RequestError as error:
-                request.error = error
-                del self._requests[request]
+                self._fail_request(request, error)
                 continue
+            if self._replica.commands.limits.needs_entry(command):
+                if self._is_entry_expected([command]):
+                    request.blocked_round, blocked_batch = state.round, blocked_batch or {request: command}
+                else:
+                    self._fail_request(request, _create_limit_error(state))
+                continue
+            if is_data_operation(command.operation) != is_data_operation(next(iter(batch.values()), command).operation):
+                break
+            batch[request] = command
             byte_count += len(encode_value(command))
             if len(batch) == tuning.MAX_BATCH_COMMAND_COUNT or byte_count >= tuning.MAX_DECISION_COMMAND_BYTES:
                 break
             state = apply_decision(state, Decision(*state.position, state.head_hash, commands=(command,)))
-        return batch
+        return batch or blocked_batch
 
     def _create_command(self, state: StudyState, request: _Request) -> Command:
         key = self._signer.key
@@ -174,17 +214,27 @@ class CommandSubmitter:
             former = state.former_evaluators.get(key)
             name = self._replica.history.find_name(key) or (former and former.evaluator.name)
             raise RequestError("not_member", f"{name!r} is not a member of round {state.round + 1}")
-        # No entry ends the decisions of a finished study, so one site must not use up their limit.
-        own_count = sum(command.signer == key for command in state.list_commands()) if state.is_finished else 0
-        if own_count >= tuning.MAX_FINISHED_SITE_COMMAND_COUNT:
-            raise RequestError(
-                "too_many_requests", f"this site has reached the limit of {own_count} requests after the finish"
-            )
         operation = request.create_operation(state)
         if not self._get_consortium().may_sign(key, operation):
             raise RequestError("not_member", f"the consortium has removed {state.configuration.find_name(key)!r}")
+        if state.is_finished and is_data_operation(operation):
+            _check_finished_limit(state, key)
         try:
             check_private_operation(state.settings, operation)
         except LedgerError as error:
             raise RequestError("privacy_violation", str(error)) from error
         return sign_command(self._signer, CommandChecker(state).get_next_sequence(key), operation)
+
+
+def _check_finished_limit(state: StudyState, key: Key) -> None:
+    """No entry ends the decisions of a finished study, so one site must not use up their limit."""
+    count = sum(command.signer == key and is_data_operation(command.operation) for command in state.list_commands())
+    if count >= tuning.MAX_FINISHED_SITE_COMMAND_COUNT:
+        message = f"this site has reached the limit of {count} scores, statistics and publications after the finish"
+        raise RequestError("too_many_requests", message)
+
+
+def _create_limit_error(state: StudyState) -> RequestError:
+    message = "the members' requests since the last round exceed the limit"
+    advice = "a finished study has no further round" if state.is_finished else "repeat this one after the next round"
+    return RequestError("too_many_requests", f"{message}; {advice}")

@@ -1,7 +1,7 @@
 """The commands that wait at a leader for a decision or an entry. It is volatile, because the sites resend them."""
 
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from swarmledger.ledger.formats import format_4_import
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.failure_detector import FailureDetector
+from swarmledger.replica.command_limits import CommandLimits
 
 
 class _Batch(NamedTuple):
@@ -26,22 +27,12 @@ class CommandQueue:
     """Holds one batch per member, the oldest first. Each is valid in the newest state, and is proposed whole."""
 
     def __init__(self, history: History, detector: FailureDetector) -> None:
+        self.limits = CommandLimits(history)
         self._history = history
         self._detector = detector
         self._batches: dict[Key, _Batch] = {}
         self._last_added_at = -math.inf
         self._position = 0, 0
-        self._round_byte_count = 0
-        """The size of the commands in the decisions before `_position`."""
-
-    @property
-    def is_round_full(self) -> bool:
-        """Whether only the open round's entry can record anything further. A finished study has no such entry."""
-        self._follow_log()
-        state = self._history.state
-        factor = tuning.FINISHED_LOG_LIMIT_FACTOR if state.is_finished else 1
-        is_large = self._round_byte_count >= factor * tuning.MAX_ROUND_COMMAND_BYTES
-        return not state.needs_import and (is_large or len(state.decisions) >= factor * tuning.MAX_DECISION_COUNT)
 
     def add_batch(self, key: Key, commands: tuple[Command, ...], now: float) -> bool:
         """Replace the batch of `key` unless `commands` are invalid. Return whether they are valid and new."""
@@ -75,7 +66,9 @@ class CommandQueue:
         commands = (command for batch in self._batches.values() for command in batch.commands)
         return all(isinstance(command.operation, Evaluate) and command.signer in keys for command in commands)
 
-    def select_commands(self, now: float, excluded_types: tuple[type, ...] = ()) -> tuple[Command, ...]:
+    def select_commands(
+        self, now: float, is_excluded: Callable[[Command], bool] = lambda _: False
+    ) -> tuple[Command, ...]:
         """Return the oldest batches that fit in a decision or an entry. They stay queued until they are committed."""
         self._follow_log()
         # A site stops resending a command once its request has failed. The command must not take effect much later.
@@ -83,7 +76,7 @@ class CommandQueue:
         self._batches = {key: batch for key, batch in self._batches.items() if batch.last_received_at > expired_at}
         selected, byte_count = list[Command](), 0
         for commands in self._iterate_batches():
-            if any(isinstance(command.operation, excluded_types) for command in commands):
+            if any(map(is_excluded, commands)):
                 continue
             selected += commands
             if (byte_count := byte_count + len(encode_value(commands))) >= tuning.MAX_DECISION_COMMAND_BYTES:
@@ -109,9 +102,6 @@ class CommandQueue:
         state = self._history.state
         if state.position == self._position:
             return
-        if state.position[0] != self._position[0]:
-            self._position, self._round_byte_count = (state.position[0], 0), 0
-        self._round_byte_count += sum(len(encode_value(item.commands)) for item in state.decisions[self._position[1] :])
         self._position, checker = state.position, CommandChecker(state)
         self._batches = {key: batch for key, batch in self._batches.items() if self._is_valid(checker, batch.commands)}
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader
 from swarmledger.ledger.commands.model_records import PublishModel
+from swarmledger.ledger.commands.records import Command
 from swarmledger.ledger.entry import Decision, Entry, ExclusionReason
 from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
@@ -101,7 +102,7 @@ class EntryBuilder:
                     *state.position,
                     state.head_hash,
                     masked_list=self.planner.plan.masked_list,
-                    commands=self._commands.select_commands(now),
+                    commands=self._commands.select_commands(now, self._commands.limits.needs_entry),
                 )
             self._is_planning = entry is None
         if entry is None and (self.planner.plan.stall or not state.is_training):
@@ -170,9 +171,9 @@ class EntryBuilder:
         self._claims_seen_at = (self._claims_seen_at or now) if claims else None
         are_claims_due = claims and (self.is_all_member or now - (self._claims_seen_at or now) >= detector.tick_seconds)
         due_at = max(self._commands.get_due_time(), self._commands.get_first_arrival() + self._get_entry_wait_seconds())
-        if self._commands.is_round_full or not (are_claims_due or now >= due_at):
+        if not (are_claims_due or now >= due_at):
             return None
-        if not ((commands := self._commands.select_commands(now)) or are_claims_due):
+        if not ((commands := self._commands.select_commands(now, self._commands.limits.needs_entry)) or are_claims_due):
             return None
         self._claims_seen_at = None
         return Decision(*state.position, state.head_hash, claims, commands=commands)
@@ -189,11 +190,10 @@ class EntryBuilder:
         return tuning.SEALED_COMMAND_DELAY_TIMEOUTS * timeout_seconds if is_entry_imminent else 0.0
 
     def _has_records_beyond_limit(self, now: float) -> bool:
-        """Only an entry can record those claims and commands. A paused or stalled round then ends without updates."""
-        state = self._history.state
-        return self._commands.is_round_full and bool(
-            self._commands.select_commands(now) or select_claims(state.study_id, state.members, self._table.claimants)
-        )
+        """A paused or stalled round with a full log ends without updates, unless that uses up one of `max_rounds`."""
+        limits = self._commands.limits
+        commands = self._commands.select_commands(now) if limits.is_log_full else ()
+        return bool(commands) and limits.may_end_round(commands)
 
     def _is_revert_possible(self, revert: Revert, now: float) -> bool:
         """If no member verifies the target within a few failure timeouts, the round goes on without the revert."""
@@ -305,6 +305,10 @@ class EntryBuilder:
         def is_dialable_owner(key: Key) -> bool:
             return weights[next_members.indices[key]] > 0 and is_dialable_voter(key)
 
+        def is_excluded(command: Command) -> bool:
+            """The next members cannot hold a model that the same entry publishes."""
+            return changes.changes_members and isinstance(command.operation, PublishModel)
+
         entry = Entry(
             format_version=state.configuration.next_format_version,
             round=state.round + 1,
@@ -331,8 +335,7 @@ class EntryBuilder:
             decisions=state.decisions,
             checkpoint_hash=state.checkpoint_hash,
             membership_hash=state.membership_hash,
-            # The next members cannot hold a model that the same entry publishes.
-            commands=self._commands.select_commands(now, (PublishModel,) if changes.changes_members else ()),
+            commands=self._commands.select_commands(now, is_excluded),
         )
         return replace(entry, pinned_rounds=_list_pinned_rounds(state, entry))
 

@@ -20,8 +20,8 @@ from swarmledger.ledger.encoding import check_format_version
 _BUFFER_BYTES = 1024 * 1024
 # The genesis is the largest part, and the summary and the scores have a few values per member.
 _MAX_PART_BYTES = 2 * MAX_GENESIS_BYTES
-# Twice the commands that a finished study may commit, which allows for base64 and the certificates.
-_MAX_DECISION_BYTES = 2 * tuning.FINISHED_LOG_LIMIT_FACTOR * tuning.MAX_ROUND_COMMAND_BYTES
+# Twice the decisions that a finished study may commit, which allows for base64.
+_MAX_DECISION_BYTES = 2 * (tuning.MAX_STORED_DECISION_BYTES + tuning.CONTROL_COMMAND_BYTES)
 
 _Events = Iterator[tuple[str, Any]]
 
