@@ -19,8 +19,12 @@ services:
       - "7400:7400"
       # The API is plain HTTP, so only this host and the trainer reach it.
       - "127.0.0.1:7401:7401"
+    environment:
+      XDG_STATE_HOME: /state
     volumes:
       - /var/lib/swarmledger/site:/site
+      # The site's privacy spending in all of its standalone studies.
+      - /var/lib/swarmledger/.local/state:/state
       # The host's memory outlives the container, so the peer can tell a restart from a rolled-back disk.
       - /dev/shm/swarmledger:/dev/shm
       - handover:/site/handover

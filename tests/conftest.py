@@ -31,6 +31,12 @@ def clean_shared_memory(tmp_path_factory):
     remove_markers(tmp_path_factory.getbasetemp())
 
 
+@pytest.fixture(scope="session", autouse=True)
+def isolate_state_directory(tmp_path_factory):
+    """Peers record their privacy spending there."""
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
 @pytest.fixture
 def create_cluster(tmp_path):
     """Return `create(peer_count, start=True, weights=None, **study_settings)`. A failed test shows the peers' logs."""

@@ -1,7 +1,7 @@
 """Reserves this site's noisy steps in the log, and checks its updates. `ledger/commands/privacy.py` has the rules.
 
-A reservation keeps nothing on the disk. It names the account from which it was computed, so that of a peer with an
-outdated ledger has no effect, and is computed again.
+A reservation keeps nothing in the site directory. It names the account from which it was computed, so that of a peer
+with an outdated ledger has no effect, and is computed again.
 """
 
 import functools
@@ -19,6 +19,7 @@ from swarmledger.ledger.commands.privacy import (
 from swarmledger.ledger.commands.privacy_records import NoisySteps, PrivacyAccount, PrivacyDeclaration, ReserveSteps
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.settings import PrivacyBudget
+from swarmledger.peer.local_privacy_accounts import LocalAccount
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.privacy_accountant import compute_epsilon, find_max_step_count
 from swarmledger.peer.queries import refuse_if_forked, require_membership, require_recovery
@@ -48,8 +49,10 @@ async def reserve_steps(peer: Peer, declaration: PrivacyDeclaration, *, is_parti
         if reserved_count < declaration.step_count:
             require_recovery(peer)
             other_totals = _list_other_totals(peer, account)
+            local_account = LocalAccount(peer.history.genesis, account)
+            plan_reservation = functools.partial(_plan_reservation, budget, account, declaration, is_partial)
             operation = await peer.runtime.run_blocking(
-                functools.partial(_plan_reservation, budget, account, other_totals, declaration, is_partial)
+                functools.partial(local_account.record_reservation, plan_reservation, other_totals)
             )
         if operation is None:
             return {"step_count": min(reserved_count, declaration.step_count), "epsilon": account.epsilon}
@@ -97,9 +100,9 @@ def _list_other_totals(peer: Peer, account: PrivacyAccount) -> list[NoisySteps]:
 def _plan_reservation(
     budget: PrivacyBudget,
     account: PrivacyAccount,
-    other_totals: list[NoisySteps],
     declaration: PrivacyDeclaration,
     is_partial: bool,
+    other_totals: list[NoisySteps],
 ) -> ReserveSteps | None:
     """Return None if the budget permits no further step."""
     run_id, steps = declaration.run_id, declaration.steps
