@@ -24,7 +24,7 @@ from swarmledger.transfer import chunks
 TIMED_FUNCTIONS = [
     (stage, "_run_computation", ""),
     (chunks.LoadedChunks, "verify_buffers", "input digests"),
-    (blocks, "_compute_checksum", "block checksums"),
+    (blocks, "compute_checksums", "block checksums"),
     (gather, "measure_distances", "distance"),
     (self_test, "run_self_test", "self-test"),
     (reduce, "apply_checksums", "checksum lane"),

@@ -39,7 +39,7 @@ def remove_other_checks() -> None:
     from swarmledger.round.checks import health
     from swarmledger.storage.models import StoredModel
 
-    blocks._verify_checksum = lambda *_: None
+    blocks._verify_checksums = lambda *_: None
     gather.measure_distances = lambda _, chunks, *__, **___: dict.fromkeys(chunks, 0.0)
     health.KernelHealth.verify_study_kernels = lambda *_, **__: None
     StoredModel.has_chunks = lambda *_: True

@@ -1,7 +1,5 @@
 """The vector kernels of `_batch` against the libraries that they replace."""
 
-import functools
-import operator
 import random
 
 import pytest
@@ -23,14 +21,11 @@ def test_digests_equal_those_of_the_library_for_every_tree_shape():
     assert hash_chunks(chunks) == [hash_chunk(chunk) for chunk in chunks]
 
 
-def test_checksum_is_the_xor_of_all_bytes():
+def test_copy_has_the_checksum_of_its_source():
     generator = random.Random(0)
-    for size in range(200):
-        buffers = generator.randbytes(size), generator.randbytes(1000)
-        assert native.batch.xor_buffers(buffers) == functools.reduce(operator.xor, b"".join(buffers))
     for size in (0, 1, 100, 2**17, 2**18 + 77):
         data = generator.randbytes(size)
-        expected = data, functools.reduce(operator.xor, data, 0), *compute_checksums([data])
+        expected = data, *compute_checksums([data])
         assert native.batch.copy_and_sum(data) == expected
 
 

@@ -1,3 +1,4 @@
+import ctypes
 import math
 
 import numpy as np
@@ -143,3 +144,12 @@ def test_manifest_uses_the_published_hash_functions():
     assert get_digest(manifest, 1) == hash_chunk(bytearray(b"b"))
     with pytest.raises(SchemaError, match="index 2"):
         get_digest(manifest, 2)
+
+
+def test_header_that_changes_in_memory_is_rebuilt():
+    arrays = {"weight": np.zeros(3, np.float32)}
+    layout, expected = create_layout(arrays), save(arrays)[:-12]
+    for offset in range(len(expected)):
+        ctypes.c_ubyte.from_address(np.frombuffer(layout.header, np.uint8).ctypes.data + offset).value ^= 1
+        assert layout.header == expected
+    assert layout.header_repair_count == len(expected)

@@ -30,11 +30,10 @@ def test_any_tensor_order_and_any_split_give_the_canonical_chunks():
         contents = {spec: generator.randbytes(compute_tensor_size(spec)) for spec in specs}
         remainder, chunks = b"".join(contents.values()), []
         while remainder:
-            assert not splitter.is_complete
+            assert len(chunks) < layout.chunk_count
             byte_count = generator.choice([0, 1, 1024, generator.randrange(5000)])
             chunks += splitter.feed(remainder[:byte_count])
             remainder = remainder[byte_count:]
-        assert splitter.is_complete
         canonical = b"".join(contents[spec] for spec in layout.tensors)
         ranges = map(layout.get_chunk_range, range(layout.chunk_count))
         assert sorted(chunks) == list(enumerate(canonical[offset : offset + size] for offset, size in ranges)), seed

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import functools
 import itertools
 import math
@@ -303,3 +304,16 @@ def test_impossible_model_gets_no_vote_although_the_leader_proposes_it(value):
         assert not any(site.peer.replica.voter.current.accepted_entry for site in study.sites)
 
     assert_scenario_passes(run_scenario, 4, parameter_count=2000)
+
+
+def test_member_whose_header_changes_in_memory_is_named_and_keeps_up():
+    async def run_scenario(study):
+        site = study.sites[1]
+        await wait_for_full_round(study)
+        address = np.frombuffer(site.peer.layout.header, np.uint8).ctypes.data
+        ctypes.c_ubyte.from_address(address + 10).value ^= 1
+        await wait_for_more_rounds(study, 2)
+        await wait_for_full_round(study)
+        assert_only_site_is_named(study, site)
+
+    assert_scenario_passes(run_scenario, 3)

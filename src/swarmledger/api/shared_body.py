@@ -26,10 +26,10 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
         self._offset = 0
 
     async def __anext__(self) -> Buffer:
-        block, _ = await asyncio.to_thread(self.take_block)
-        if not block:
+        block = await asyncio.to_thread(self.take_block)
+        if not block.parts:
             raise StopAsyncIteration
-        return block[0]
+        return block.parts[0]
 
     async def iterate_jobs(self, process_block: Callable[[], bool]) -> Jobs:
         def process_blocks() -> None:
@@ -45,16 +45,16 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
         for _ in range(self.max_job_count):
             yield run_thread()
 
-    def take_block(self) -> tuple[Block, int]:
+    def take_block(self) -> Block:
         if self._offset == self._byte_count:
-            return [], 0
+            return Block([], [])
         shared_data, stated_checksum = self._channel.receive_block(self._offset, self._byte_count - self._offset)
-        data, pipeline_checksum, checksum = copy_block(shared_data)
+        block = copy_block(shared_data)
         self._channel.release_slot()
-        if checksum != stated_checksum:
+        if block.checksums != [stated_checksum]:
             raise RequestError("upload_interrupted", "the update in shared memory has a bad block")
-        self._offset += len(data)
-        return [data], pipeline_checksum
+        self._offset += len(block.parts[0])
+        return block
 
     def interrupt_jobs(self) -> None:
         self._channel.disconnect()

@@ -85,7 +85,7 @@ class FileReader:
     def _read_chunks(self, chunks: list[memoryview], data_offset: int) -> None:
         """Each chunk is hashed while the core's cache holds it."""
         chunk_size = self.layout.chunk_size
-        ranges = tuple(zip(chunks, itertools.count(len(self.layout.header) + data_offset, chunk_size)))
+        ranges = tuple(zip(chunks, itertools.count(self.layout.header_size + data_offset, chunk_size)))
         if native.HAS_BATCH_DIGESTS:
             sizes, _, digests = native.batch.read_ranges(self._descriptor, ranges, False, True)
             results = list(zip(sizes, digests, strict=True))

@@ -7,6 +7,7 @@ aligned to its size and a power-of-two chunk size never splits one. Chunks cover
 
 import math
 import re
+import zlib
 from abc import ABC, abstractmethod
 from array import array
 from bisect import bisect_right
@@ -102,8 +103,12 @@ class ModelLayout(ChunkLayout):
             raise SchemaError(f"the model has {self.data_size} bytes of tensor data; expected 1 to 2^63 - 1")
         self._offsets = array("q", offsets)
         self._dtype_ends = {spec.dtype: end for spec, end in zip(self.tensors, offsets[1:], strict=True)}
-        self.header = _encode_header(self.tensors, offsets)
-        self.file_size = len(self.header) + self.data_size
+        self._header = _encode_header(self.tensors, offsets)
+        self._header_checksum = zlib.crc32(self._header)
+        self._damaged_headers: list[bytes] = []
+        """They stay allocated, so that their memory is not used again."""
+        self.header_size = len(self._header)
+        self.file_size = self.header_size + self.data_size
         self.parameter_count = sum(math.prod(spec.shape) for spec in self.tensors)
         self.chunk_size = _choose_chunk_size(self.data_size)
         self.chunk_count = -(-self.data_size // self.chunk_size)
@@ -113,6 +118,19 @@ class ModelLayout(ChunkLayout):
             {0, *(end // self.chunk_size + step for end in self._dtype_ends.values() for step in (0, 1))}
         )
         self._segments = [self._find_segments(index) for index in self._segment_starts if index < self.chunk_count]
+
+    @property
+    def header(self) -> bytes:
+        """The file's bytes before its data. No chunk digest covers them, so each access verifies them."""
+        if zlib.crc32(header := self._header) != self._header_checksum:
+            self._damaged_headers.append(header)
+            self._header = header = _encode_header(self.tensors, self._offsets.tolist())
+            self._header_checksum = zlib.crc32(header)
+        return header
+
+    @property
+    def header_repair_count(self) -> int:
+        return len(self._damaged_headers)
 
     def get_chunk_range(self, index: int) -> tuple[int, int]:
         """Return (offset in the data section, byte count)."""

@@ -80,6 +80,7 @@ class DataPath:
         self._layout = layout = store.files.layout
         self._get_time = context.get_time
         self._relay_plan: object = None
+        self._header_repair_count = 0
         self._probe_job = context.create_job()
         self.bandwidth = bandwidth = BandwidthEstimator(layout.data_size)
         self.probe = LinkProbe(rpc, traffic, bandwidth, layout.data_size)
@@ -141,6 +142,9 @@ class DataPath:
         self.client.leader = directive.prepare.ballot.proposer if directive else None
         self._avoid_busy_relays(directive)
         self.health.start_probes()
+        if self._header_repair_count != self._layout.header_repair_count:
+            self._header_repair_count = self._layout.header_repair_count
+            self.kernel_health.record_mismatch("the model's safetensors header changed in memory, and was rebuilt")
         self.catch_up.update_download(is_far_behind or self._is_awaiting_approval())
         is_catching_up = is_far_behind or self.catch_up.is_progressing
         self._services.scheduler.is_backfill_suspended = is_catching_up or self.catch_up.is_rejoining

@@ -4,8 +4,9 @@ A job takes the next block and splits it into chunks, which is the only step und
 and hashes the queued blocks unless another thread is doing so. The lock and the SHA-256 are sequential, so each
 release of the GIL in them costs the whole update a wait for the GIL.
 
-A block's checksum is taken when the block is, and compared after its encoding and after its hash. So the encoded values
-are those that the SHA-256 describes.
+Each part of a block gets a checksum when it arrives, and each piece of a chunk when the block is split. The first is
+compared after the split and the hash, and the second after the encoding. So the encoded values and the SHA-256 both
+describe the bytes that arrived.
 """
 
 import abc
@@ -13,28 +14,30 @@ import asyncio
 import collections
 import functools
 import itertools
-import operator
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
-from typing import Any, TypeAlias
-
-import numpy as np
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import Any, NamedTuple, TypeAlias
 
 from swarmledger.errors import TransientError
 from swarmledger.merge import native
 from swarmledger.merge.checksums import compute_checksums
-from swarmledger.merge.reorder import ChunkSplitter
+from swarmledger.merge.reorder import ChunkSplitter, Piece
 from swarmledger.merge.schema import Buffer
 from swarmledger.merge.sha256 import Sha256
 from swarmledger.runtime.pipeline import MAX_JOB_COUNT, OrderedConsumer
 from swarmledger.runtime.threads import Runtime
 
-Block: TypeAlias = list[Buffer]
-"""Consecutive parts of an update, which never change."""
 Jobs: TypeAlias = AsyncIterator[Coroutine[Any, Any, object]]
 
 # The encoding runs at least this far ahead of the SHA-256, which then has work while the other threads wait for a core.
 _MIN_UNHASHED_BLOCK_COUNT = 4
+
+
+class Block(NamedTuple):
+    """Consecutive parts of an update, which never change, and the result of `compute_checksums` at their arrival."""
+
+    parts: list[Buffer]
+    checksums: list[bytes]
 
 
 class ChangedBlockError(TransientError):
@@ -52,8 +55,8 @@ class BlockSource(abc.ABC):
         """Yield jobs that call `process_block` at least once per block. It returns False if no block was left."""
 
     @abc.abstractmethod
-    def take_block(self) -> tuple[Block, int]:
-        """Return the next block, which is empty after the last one, and its checksum. One job at a time calls this."""
+    def take_block(self) -> Block:
+        """Return the next block, which is empty after the last one. One job at a time calls this."""
 
     @abc.abstractmethod
     def interrupt_jobs(self) -> None:
@@ -73,11 +76,10 @@ class StreamSource(BlockSource):
     async def iterate_jobs(self, process_block: Callable[[], bool]) -> Jobs:
         async for block in read_blocks(self._body, self._block_bytes):
             self._blocks.append(block)
-            yield self._runtime.run_compute(max(1, sum(map(len, block))), process_block)
+            yield self._runtime.run_compute(max(1, sum(map(len, block.parts))), process_block)
 
-    def take_block(self) -> tuple[Block, int]:
-        block = self._blocks.popleft()
-        return block, _compute_checksum(block)
+    def take_block(self) -> Block:
+        return self._blocks.popleft()
 
     def interrupt_jobs(self) -> None:
         """No job waits."""
@@ -95,16 +97,15 @@ class BlockPipeline:
         encode_chunks: Callable[[dict[int, Buffer]], None],
     ) -> None:
         self._source = source
-        self._first_parts: Block = [first_data] if first_data else []
+        self._first_block = copy_block(first_data) if first_data else Block([], [])
         self._errors: list[Exception] = []
-        self._hashed_blocks = collections.deque[tuple[Block, int]]()
-        """Each block whose checksum is still to be compared after its hash."""
+        self._hashed_blocks = collections.deque[Block]()
+        """Each block whose checksums are still to be compared after its hash."""
         consume_blocks = functools.partial(_hash_queued_blocks, body_hash, self._hashed_blocks)
         self._hasher = OrderedConsumer(consume_blocks, max(_MIN_UNHASHED_BLOCK_COUNT, source.max_job_count) + 1)
         self._splitter = splitter
-        self._buffered_checksum = 0
-        """That of the bytes that `splitter` holds of incomplete chunks."""
-        self._buffered_bytes = 0
+        self._piece_checksums: dict[int, list[tuple[slice, bytes]]] = {}
+        """The range and the checksum of each piece, by the index of its chunk, until that is encoded."""
         self._encode_chunks = encode_chunks
         self._lock = threading.Lock()
 
@@ -135,12 +136,15 @@ class BlockPipeline:
     def _process_block(self, report_progress: Callable[[], object]) -> bool:
         try:
             if (split := self._split_next_block()) is not None:
-                chunks, checksum = split
+                block, chunks = split
                 try:
                     self._encode_chunks(chunks)
-                finally:
+                except Exception:
                     # A flipped bit can also make a value invalid, which is no error of the trainer.
-                    _verify_checksum(chunks.values(), checksum)
+                    _verify_checksums(*block)
+                    raise
+                finally:
+                    self._verify_chunks(chunks)
                 report_progress()
                 return True
         except Exception as error:
@@ -150,10 +154,14 @@ class BlockPipeline:
             self._verify_hashed_blocks()
         return False
 
+    def _verify_chunks(self, chunks: dict[int, Buffer]) -> None:
+        pieces = [(memoryview(data), *item) for i, data in chunks.items() for item in self._piece_checksums.pop(i)]
+        _verify_checksums([view[byte_range] for view, byte_range, _ in pieces], [checksum for *_, checksum in pieces])
+
     def _verify_hashed_blocks(self) -> None:
         try:
             while True:
-                _verify_checksum(*self._hashed_blocks.popleft())
+                _verify_checksums(*self._hashed_blocks.popleft())
         except IndexError:
             pass
         except ChangedBlockError as error:
@@ -163,66 +171,56 @@ class BlockPipeline:
         self._errors.append(error)
         self._source.interrupt_jobs()
 
-    def _split_next_block(self) -> tuple[dict[int, Buffer], int] | None:
-        """Return the chunks that the next block completes, and their checksum."""
+    def _split_next_block(self) -> tuple[Block, dict[int, Buffer]] | None:
+        """Return the next block, and the chunks that it completes."""
         with self._lock:
             if self._errors:
                 return None
-            source_block, checksum = self._source.take_block()
-            if not (block := self._first_parts + source_block):
+            block, first = self._source.take_block(), self._first_block
+            block, self._first_block = (
+                Block(first.parts + block.parts, first.checksums + block.checksums),
+                Block([], []),
+            )
+            if not block.parts:
                 return None
-            if self._first_parts:
-                checksum ^= _compute_checksum(self._first_parts)
-                self._first_parts = []
-            chunk_checksum = checksum
-            self._hasher.add_item((block, checksum))
-            chunks = dict(itertools.chain.from_iterable(map(self._splitter.feed, block)))
-            buffered_bytes = self._buffered_bytes + sum(map(len, block)) - sum(map(len, chunks.values()))
-            if buffered_bytes or self._buffered_bytes:
-                chunk_checksum = _compute_checksum(chunks.values())
-            self._buffered_bytes = buffered_bytes
-            self._buffered_checksum ^= checksum ^ chunk_checksum
-            if self._splitter.is_complete and self._buffered_checksum:
-                raise ChangedBlockError(f"the chunks that span blocks differ by the checksum {self._buffered_checksum}")
-            return chunks, chunk_checksum
+            pieces: list[Piece] = []
+            chunks = dict(item for part in block.parts for item in self._splitter.feed(part, pieces))
+            for piece, checksum in zip(pieces, compute_checksums([piece.data for piece in pieces]), strict=True):
+                byte_range = slice(piece.chunk_offset, piece.chunk_offset + len(piece.data))
+                self._piece_checksums.setdefault(piece.chunk_index, []).append((byte_range, checksum))
+            # The comparison after the hash also proves that the pieces' checksums are those of the received bytes.
+            self._hasher.add_item(block)
+            return block, chunks
 
 
-def _compute_checksum(buffers: Iterable[Buffer]) -> int:
-    """Return the XOR of all bytes. It detects any change within one byte, and is independent of their order."""
+def copy_block(data: Buffer) -> Block:
     if native.HAS_BATCH_IO:
-        return native.batch.xor_buffers(tuple(buffers))
-    checksums = (int(np.bitwise_xor.reduce(np.frombuffer(data, np.uint8))) for data in buffers)
-    return functools.reduce(operator.xor, checksums, 0)
+        copy, *_, checksum = native.batch.copy_and_sum(data)
+        return Block([copy], [checksum])
+    return Block([copy := bytearray(data)], compute_checksums([copy]))
 
 
-def copy_block(data: Buffer) -> tuple[Buffer, int, bytes]:
-    """Return a copy of `data`, its checksum for the pipeline, and its result of `compute_checksums`."""
-    if native.HAS_BATCH_IO:
-        return native.batch.copy_and_sum(data)
-    return (copy := bytearray(data)), _compute_checksum([copy]), compute_checksums([copy])[0]
+def _verify_checksums(buffers: list[Buffer], expected_checksums: list[bytes]) -> None:
+    for data, checksum, expected in zip(buffers, compute_checksums(buffers), expected_checksums, strict=True):
+        if checksum != expected:
+            raise ChangedBlockError(
+                f"{len(data)} bytes of the update have the checksum {checksum.hex()}, expected {expected.hex()}"
+            )
 
 
-def _verify_checksum(buffers: Iterable[Buffer], expected_checksum: int) -> None:
-    if (checksum := _compute_checksum(buffers)) != expected_checksum:
-        raise ChangedBlockError(f"a block of the update has the checksum {checksum}, expected {expected_checksum}")
-
-
-def _hash_queued_blocks(
-    body_hash: Sha256, hashed_blocks: collections.deque[tuple[Block, int]], items: list[tuple[Block, int]]
-) -> None:
-    body_hash.add_buffers(itertools.chain.from_iterable(block for block, _ in items))
-    hashed_blocks.extend(items)
+def _hash_queued_blocks(body_hash: Sha256, hashed_blocks: collections.deque[Block], blocks: list[Block]) -> None:
+    body_hash.add_buffers(itertools.chain.from_iterable(block.parts for block in blocks))
+    hashed_blocks.extend(blocks)
 
 
 async def read_blocks(body: AsyncIterator[Buffer], min_byte_count: int) -> AsyncIterator[Block]:
     """Yield at least one block. The last one may be shorter than `min_byte_count`, or empty."""
-    block: Block = []
-    byte_count = 0
+    block, byte_count = Block([], []), 0
     async for data in body:
-        block.append(data)
+        block.parts.append(data)
+        block.checksums.extend(compute_checksums([data]))
         byte_count += len(data)
         if byte_count >= min_byte_count:
             yield block
-            block = []
-            byte_count = 0
+            block, byte_count = Block([], []), 0
     yield block

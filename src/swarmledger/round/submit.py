@@ -243,7 +243,7 @@ async def hash_body(body: AsyncIterator[Buffer], runtime: Runtime) -> bytes:
     """Return the SHA-256 of a request body, which is computed in worker threads."""
     body_hash = Sha256()
     async for block in read_blocks(body, tuning.WORK_BATCH_BYTES):
-        await runtime.run_blocking(functools.partial(body_hash.add_buffers, block))
+        await runtime.run_blocking(functools.partial(body_hash.add_buffers, block.parts))
     return body_hash.finish_digest()
 
 

@@ -131,9 +131,9 @@ class DifferenceView:
 
     def read(self, offset: int, byte_count: int) -> bytes:
         layout = self._layout
-        blocks: list[Buffer] = [layout.header[offset : offset + byte_count]]
-        start = max(0, offset - len(layout.header))
-        end = min(offset + byte_count - len(layout.header), layout.data_size)
+        blocks: list[Buffer] = [layout.header[offset : offset + byte_count]] if offset < layout.header_size else []
+        start = max(0, offset - layout.header_size)
+        end = min(offset + byte_count - layout.header_size, layout.data_size)
         while start < end:
             index, chunk_offset = divmod(start, layout.chunk_size)
             if (chunk := self._decode_chunk(index)) is None:
@@ -151,7 +151,7 @@ class DifferenceView:
             return None
         data: Buffer = self._difference_file.read(offset, byte_count)
         if encoding := padded_encoding.rstrip(b"\0").decode(errors="replace"):
-            base = self._base_file.read(len(self._layout.header) + chunk_offset, chunk_size)
+            base = self._base_file.read(self._layout.header_size + chunk_offset, chunk_size)
             try:
                 data = self._get_codec(encoding).decode_merged(index, data, base)
             except SwarmLedgerError:

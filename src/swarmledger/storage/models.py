@@ -78,7 +78,7 @@ class ChunkFile:
     def read_chunks(self, first_index: int, count: int = 1) -> bytes:
         offset, _ = self.layout.get_chunk_range(first_index)
         byte_count = min(count * self.layout.chunk_size, self.layout.data_size - offset)
-        return self.file.read(len(self.layout.header) + offset, byte_count)
+        return self.file.read(self.layout.header_size + offset, byte_count)
 
     def write_chunk(self, index: int, data: Buffer) -> None:
         self.file.write(self._get_file_range(index)[0], data)
@@ -130,7 +130,7 @@ class ChunkFile:
 
     def _get_file_range(self, index: int) -> tuple[int, int]:
         offset, byte_count = self.layout.get_chunk_range(index)
-        return len(self.layout.header) + offset, byte_count
+        return self.layout.header_size + offset, byte_count
 
 
 class StoredModel(NamedTuple):

@@ -66,17 +66,6 @@ static int transfer_range(int descriptor, Range *range, int is_write) {
     return 0;
 }
 
-MULTIVERSION static uint8_t xor_bytes(const uint8_t *data, size_t size) {
-    typedef uint64_t Words __attribute__((vector_size(32), aligned(1), may_alias));
-    Words line = {0};
-    uint8_t parity = 0;
-    for (; size >= 2 * sizeof(Words); data += 2 * sizeof(Words), size -= 2 * sizeof(Words))
-        prefetch_ahead(data, 1), line ^= ((const Words *)data)[0] ^ ((const Words *)data)[1];
-    while (size) parity ^= data[--size];
-    for (size_t i = 0; i < sizeof(Words); i++) parity ^= (uint8_t)(line[i / 8] >> 8 * (i % 8));
-    return parity;
-}
-
 typedef uint64_t LaneSums __attribute__((vector_size(4 * SUM_LANE_COUNT)));
 
 /* `sums` has those of the even words of a row, and then those of the odd ones. */
@@ -199,42 +188,24 @@ static PyObject *call_scan_buffers(PyObject *module, PyObject *arguments) {
     return process_ranges(tuple, NO_TRANSFER, -1, is_summed, is_hashed);
 }
 
-/* Takes a tuple of buffers. Returns the XOR of all their bytes. */
-static PyObject *call_xor_buffers(PyObject *module, PyObject *arguments) {
-    PyObject *tuple, *result = NULL;
-    RangeList list = {0};
-    if (PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple) && parse_ranges(&list, tuple, "y*")) {
-        uint8_t checksum = 0;
-        Py_BEGIN_ALLOW_THREADS
-        for (Range *range = list.ranges; range < list.ranges + list.count; range++)
-            checksum ^= xor_bytes(range->buffer.buf, range->buffer.len);
-        Py_END_ALLOW_THREADS
-        result = PyLong_FromLong(checksum);
-    }
-    release_ranges(&list);
-    return result;
-}
-
-/* Takes a buffer. Returns a copy, the XOR of its bytes and its checksum, which read each piece while it is cached. */
+/* Takes a buffer. Returns a copy and its checksum, which reads each piece while it is cached. */
 static PyObject *call_copy_and_sum(PyObject *module, PyObject *arguments) {
     enum { PIECE_BYTES = 128 * 1024 };
     Py_buffer source;
     LaneSums sums[2][SUM_COUNT] = {0};
     uint64_t checksum[SUM_COUNT];
-    uint8_t parity = 0;
     if (!PyArg_ParseTuple(arguments, "y*", &source)) return NULL;
     PyObject *copy = PyByteArray_FromStringAndSize(NULL, source.len);
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t offset = 0; copy && offset < source.len; offset += PIECE_BYTES) {
         size_t size = Py_MIN(PIECE_BYTES, source.len - offset);
         const uint8_t *piece = memcpy(PyByteArray_AS_STRING(copy) + offset, (uint8_t *)source.buf + offset, size);
-        parity ^= xor_bytes(piece, size);
         add_rows(sums, piece, size);
     }
     join_lanes(checksum, sums, source.len);
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&source);
-    return copy ? Py_BuildValue("Niy#", copy, parity, checksum, (Py_ssize_t)sizeof(checksum)) : NULL;
+    return copy ? Py_BuildValue("Ny#", copy, checksum, (Py_ssize_t)sizeof(checksum)) : NULL;
 }
 
 /* Takes a target, and a tuple of (buffer, offset in the target). */
@@ -288,7 +259,6 @@ static PyMethodDef methods[] = {
     {"scan_buffers", call_scan_buffers, METH_VARARGS, NULL},
     {"copy_and_sum", call_copy_and_sum, METH_VARARGS, NULL},
     {"update_digest", call_update_digest, METH_VARARGS, NULL},
-    {"xor_buffers", call_xor_buffers, METH_VARARGS, NULL},
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"write_ranges", call_write_ranges, METH_VARARGS, NULL},
     {NULL},
