@@ -215,8 +215,14 @@ def test_fault_that_begins_inside_a_merge_and_passes_the_self_test_repeats_the_m
     assert_scenario_passes(run_scenario, 3, parameter_count=20_000)
 
 
-@pytest.mark.parametrize("is_crashing", [False, True], ids=["slow_after_a_late_fault", "crash_after_an_early_fault"])
-def test_wrong_chunks_of_an_owner_that_never_reaches_its_last_chunk_are_replaced(monkeypatch, is_crashing):
+@pytest.mark.parametrize(
+    ("is_crashing", "fault_position"),
+    [(False, 8), (True, 0), (True, 8)],
+    ids=["slow_after_a_late_fault", "crash_after_an_early_fault", "crash_after_a_late_fault"],
+)
+def test_wrong_chunks_of_an_owner_that_never_reaches_its_last_chunk_are_replaced(
+    monkeypatch, is_crashing, fault_position
+):
     """The leader moves the owner's last chunks, and the members keep those that they have gathered."""
     monkeypatch.setattr("swarmledger.round.merge.get_max_batch_bytes", lambda _: 1024)
 
@@ -234,8 +240,8 @@ def test_wrong_chunks_of_an_owner_that_never_reaches_its_last_chunk_are_replaced
                     await asyncio.sleep(0.5)
                     last_job_started.set()
                     await asyncio.sleep(60)
-                elif owned_indices[0 if is_crashing else 8] in job_indices:
-                    await asyncio.sleep(0 if is_crashing else 0.1)
+                elif owned_indices[fault_position] in job_indices:
+                    await asyncio.sleep(0.1 if fault_position else 0)
                     faults.enter_context(inject_compute_fault("shared_sum", site))
             return await run_blocking(function)
 
