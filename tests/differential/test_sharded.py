@@ -17,7 +17,8 @@ import tomlkit
 import torch
 import transformers
 from torch import distributed
-from torch.distributed.tensor import DTensor, Partial
+from torch.distributed.tensor import DTensor, Partial, distribute_tensor
+from torch.distributed.tensor.placement_types import _StridedShard
 
 from harness.polling import wait_until
 from harness.processes import run_command
@@ -268,6 +269,9 @@ def start_unsupported_modules(site_directory):
     mesh = network.head.weight.device_mesh
     network.register_buffer("total", DTensor.from_local(torch.ones(2), mesh, [Partial()]))
     with pytest.raises(SwarmLedgerError, match="'total' has the placements"):
+        SwarmCallback(network, site_directory, sample_count=1).on_train_begin()
+    network.total = distribute_tensor(torch.arange(8.0), mesh, [_StridedShard(0, split_factor=2)])
+    with pytest.raises(SwarmLedgerError, match=r"'total'.* are not disjoint slices"):
         SwarmCallback(network, site_directory, sample_count=1).on_train_begin()
     del network.total
     with pytest.raises(SwarmLedgerError, match="pipeline parallelism is not supported"):

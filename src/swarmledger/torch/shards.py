@@ -4,6 +4,8 @@ Rank 0 calls these methods inside `run_on_rank_zero`, where the other ranks wait
 call them together. Tensors move in ranges of rows, so that none need be whole. See journal/sharded-trainers.md.
 """
 
+import functools
+import itertools
 import math
 from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import TypeVar
@@ -104,8 +106,13 @@ class ShardGroup:
                     f"only some ranks have a shard of {describe_tensor(name)}; pipeline parallelism is not supported"
                 )
         for name, shape in self.whole_shapes.items():
-            if sum(map(_count_elements, {table[name] for table in tables})) != math.prod(shape):
-                raise SwarmLedgerError(f"the ranks' shards of {describe_tensor(name)} do not cover it exactly once")
+            if not _is_partition(frozenset(table[name] for table in tables), shape):
+                raise SwarmLedgerError(
+                    f"the ranks' shards of {describe_tensor(name)}, which has the placements "
+                    f"{get_dtensor(shards[name]).placements}, are not disjoint slices that cover it. Interleaved "
+                    "shards, as of the styles packed_colwise and packed_rowwise, are not supported: remove that layer "
+                    "from the tensor-parallel plan, or use FSDP2"
+                )
         return {name: [table[name] for table in tables] for name in shards}
 
     def _gather_source_rows(self, source_name: str, requests: list[tuple[str, str, Rows]]) -> list[torch.Tensor]:
@@ -153,6 +160,21 @@ def _locate_rows(box: Box, rows: Rows) -> tuple[tuple[slice, ...], Rows]:
 
 def _count_elements(box: Box) -> int:
     return math.prod(end - begin for begin, end in box)
+
+
+@functools.lru_cache(maxsize=256)
+def _is_partition(boxes: frozenset[Box], shape: tuple[int, ...]) -> bool:
+    """An interleaved shard reports a box from its first index, which then overlaps another rank's box."""
+
+    def count_common_elements(first: Box, second: Box) -> int:
+        return math.prod(max(0, min(a[1], b[1]) - max(a[0], b[0])) for a, b in zip(first, second, strict=True))
+
+    whole_box = tuple((0, size) for size in shape)
+    return (
+        sum(map(_count_elements, boxes)) == math.prod(shape)
+        and all(count_common_elements(box, whole_box) == _count_elements(box) for box in boxes)
+        and not any(itertools.starmap(count_common_elements, itertools.combinations(boxes, 2)))
+    )
 
 
 def _check_box(name: str, shard: torch.Tensor) -> Box:
