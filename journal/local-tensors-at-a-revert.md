@@ -12,7 +12,7 @@ The history alone was not enough:
 |---|---|
 | A tensor was first trained after the target. That is every revert to round 0, whose history file is empty. | `untrained.safetensors` gets a tensor's value before its first change. Storing all local tensors instead would copy a frozen backbone. |
 | The site never loaded the target, because it joined later or was offline. | Each history file records the last round whose training it contains. The latest one outside the undone rounds is used. |
-| A successor continues from an earlier round than that of the copied file. | The start treats it as a revert to the successor's initial model, whose hash the copied history has. The training for the following round is kept, as after a restart, so the usual successor of a stalled study needs no history. |
+| A successor continues from an earlier round than that of the copied file. | The start treats it as a revert to the successor's initial model, whose hash the copied history has. The training for the following round was kept at first, which was wrong if that round had merged (bug-revert-takes-the-wrong-local-head.md). |
 | The files are lost, or were written by 0.4.0, which kept no untrained values. | An error names the `.accept` and `.reset` files. |
 
 The first version rewrote `untrained.safetensors` in every retry on a full disk, so a save needed two consecutive successful writes, and `test_trainer_waits_for_disk_space` never ended. A retry now skips the completed write.

@@ -36,6 +36,7 @@ class FakePeer:
         self.models = [remove_metadata(initial_model, header)]
         self.format_version = 3
         self.predecessor = None
+        self.retained_rounds = None
         self.encoding = "lossless"
         self.auto_commit = auto_commit
         self.max_rounds = self.initial_max_rounds = max_rounds
@@ -131,6 +132,9 @@ class _Handler(BaseHTTPRequestHandler):
                 history = {"format_version": peer.format_version, "has_contributed": bool(peer.updates)}
                 history["last_merged_round"] = max(peer.updates.keys() & range(len(peer.models)), default=0)
                 history |= {"committed_round": len(peer.models) - 1, "retained_models": None}
+                if peer.retained_rounds is not None:
+                    hashes = {number: hash_bytes(peer.models[number]) for number in peer.retained_rounds}
+                    history |= {"retained_models": list(hashes.values()), "retained_rounds": list(hashes.items())}
                 history |= {"predecessor": peer.predecessor, "former_keys": []}
                 history["initial_model_hash"] = hash_bytes(peer.models[0])
                 reverts = {

@@ -95,6 +95,28 @@ def test_revert_without_the_earlier_values_needs_a_marker_file(peer, lost_patter
         callback.close()
 
 
+@pytest.mark.parametrize("has_substitute", [True, False])
+def test_revert_to_a_model_that_the_site_never_loaded_gets_its_tensors_or_raises(peer, has_substitute):
+    """The trainer is absent from its update of round 3 until round 5. Only the models 1 and 3 are retained."""
+    callback = start_trainer(model := create_model(), peer.site_directory)
+    states = train_rounds(model, callback)
+    callback.close()
+    next(peer.site_directory.glob("local-tensor-history/*/*-3.safetensors")).unlink()
+    peer.models.append(peer.models[3][:-4] + bytes(4))
+    peer.retained_rounds = [1, 3] if has_substitute else [1]
+    callback = start_trainer(model := create_model(), peer.site_directory)
+    train_step(model, callback)
+    commit_revert(peer, 3)
+    if has_substitute:
+        assert sorted(path.stem[-1] for path in peer.site_directory.glob("local-tensor-history/*/*-*")) == ["1", "4"]
+        train_step(model, callback)
+        assert_same_state(model.state_dict(), states[3])
+    else:
+        with pytest.raises(SwarmLedgerError, match="round 6 has undone the training"):
+            train_step(model, callback)
+    callback.close()
+
+
 def found_successor(start_fake_peer, peer, round_number, has_history):
     """Return a successor's peer, whose site has the renamed file of local tensors of `peer`."""
     successor = start_fake_peer(peer.models[round_number], "successor", auto_commit=True)
@@ -106,13 +128,14 @@ def found_successor(start_fake_peer, peer, round_number, has_history):
     return successor, files.path
 
 
-def test_successor_from_an_earlier_round_restores_its_local_tensors_once(start_fake_peer, peer):
+@pytest.mark.parametrize("round_number", [1, 2])
+def test_successor_from_an_earlier_round_restores_its_local_tensors_once(start_fake_peer, peer, round_number):
     callback = start_trainer(model := create_model(), peer.site_directory)
     states = train_rounds(model, callback)
     callback.close()
-    successor, path = found_successor(start_fake_peer, peer, 1, has_history=True)
+    successor, path = found_successor(start_fake_peer, peer, round_number, has_history=True)
     callback = start_trainer(model := create_model(), successor.site_directory)
-    assert_same_state(model.state_dict(), states[1])
+    assert_same_state(model.state_dict(), states[round_number])
     assert safetensors.torch.load_file(path.with_suffix(".reverted-0"))["norm.num_batches_tracked"] == 3
     train_step(model, callback)
     callback.close()
@@ -126,8 +149,8 @@ def test_successor_needs_the_history_only_if_it_undoes_training(start_fake_peer,
     train_rounds(model, callback)
     callback.close()
     successor, path = found_successor(start_fake_peer, peer, round_number, has_history=False)
-    if round_number == 1:
-        with pytest.raises(SwarmLedgerError, match="continuing from round 1 has undone the training"):
+    if round_number < 3:
+        with pytest.raises(SwarmLedgerError, match=f"continuing from round {round_number} has undone the training"):
             start_trainer(create_model(), successor.site_directory)
         path.with_suffix(".accept").touch()
     start_trainer(model := create_model(), successor.site_directory).close()

@@ -360,3 +360,22 @@ def test_new_local_normalization_beside_a_frozen_backbone_is_trained(start_fake_
             callback.on_batch_end()
         callback.on_train_end()
         assert model.norm.num_batches_tracked == round_count
+
+
+def test_every_evaluation_sees_the_attributes_of_its_model_also_after_a_restart(peer):
+    def record_attributes(module):
+        records.add((callback.model_round, callback.config.get("fold"), callback.max_rounds, callback.progress))
+        return {}
+
+    peer.training, records = {"fold": 3}, set()
+    for step_count in (1, 1, 0):
+        model = MixedModel()
+        callback = SwarmCallback(
+            model, peer.site_directory, sample_count=1, sync_frequency=1, evaluate_model=record_attributes
+        )
+        callback.on_train_begin()
+        for _ in range(step_count):
+            train_batch(model, torch.optim.SGD(model.parameters(), lr=0.1))
+            callback.on_batch_end()
+        callback.close()
+    assert records == {(0, 3, 2, 0.0), (1, 3, 2, 0.5), (2, 3, 2, 1.0)}

@@ -139,7 +139,8 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
     if not history.is_complete:
         raise RequestError("catching_up", f"this peer is fetching the entries before round {history.first_round}")
     last_merged_round = _find_last_merged_round(history, key)
-    retained_hashes = {model_hash.hex() for model_hash in history.retained.model_hashes.values()}
+    retained_rounds = [(number, model_hash.hex()) for number, model_hash in history.retained.model_hashes.items()]
+    retained_hashes = {model_hash for _, model_hash in retained_rounds}
     predecessor = history.genesis.predecessor
     keeps_everything = history.state.settings.retention.keeps_everything
     return create_json_response(
@@ -155,6 +156,7 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
             "initial_model_hash": history.genesis.model_hash.hex(),
             "committed_round": history.state.round,
             "retained_models": None if keeps_everything else sorted(retained_hashes),
+            "retained_rounds": None if keeps_everything else sorted(retained_rounds),
             "reverted_ranges": [
                 (rounds.start, rounds.stop) for rounds in list_reverted_ranges(history.scoreboard.index.reverts)
             ],

@@ -403,8 +403,7 @@ class SwarmCallback:
         if plan.model_round == loaded_round:
             # `on_merged_model` does not run again, and a copy of the weights descends from this model already.
             self._optimizers.continuity.release()
-        self.round, self.model_round, self.model_hash = plan.round, plan.model_round, plan.model_hash
-        self._is_secure = plan.is_secure
+        self._set_attributes(plan)
         self._start_training()
         if study and (plan.follows_revert or self._has_missed_revert(study)):
             with self._replica.hold_committed_state():
@@ -460,14 +459,19 @@ class SwarmCallback:
             known_round = min(known_round, self.framework.resumed_round)
         return known_round < optimizers.revert_round or self._ranks.run_on_rank_zero(optimizers.has_state_before_revert)
 
+    def _set_attributes(self, plan: RoundPlan) -> None:
+        """Call it before any of the script's functions sees the model of `plan`."""
+        self.round, self.model_round, self.model_hash = plan.round, plan.model_round, plan.model_hash
+        self.config, self.max_rounds, self._is_secure = plan.config, plan.max_rounds, plan.is_secure
+        self._schedules.set_limits(plan.max_rounds, plan.max_steps or self._pacer.sync_frequency)
+        self._round_fraction, self.progress = 0.0, self._schedules.compute_progress(plan.model_round + 1, 0.0)
+
     def _announce_model(self, plan: RoundPlan, scores: list[RoundScore]) -> None:
-        """Update the round's attributes, and run `on_merged_model`."""
+        """Move the schedules to the open round, and run `on_merged_model`."""
         if plan.round is None:
             self.should_stop = True
         else:
-            self.config, self.max_rounds = plan.config, plan.max_rounds
             self._pacer.begin_round(plan.max_steps, self._session.seconds_left)
-            self._schedules.set_limits(plan.max_rounds, plan.max_steps or self._pacer.sync_frequency)
             self._schedules.set_scores(scores, self._hooks.metric_names)
             self._set_progress(0.0)
             self._optimizers.set_proximal_anchors(self._replica.get_proximal_anchors)

@@ -5,7 +5,7 @@ import json
 import logging
 import os
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
@@ -180,8 +180,21 @@ class LocalFiles:
                     if time.time() - path.stat().st_mtime > _ABANDONED_FILE_AGE_SECONDS:
                         path.unlink()
 
-    def prune_history(self, retained_hashes: Collection[str], committed_round: int) -> None:
-        """Delete the files of the models that the study had dropped by `committed_round`."""
-        for path, round_number in self.list_history_rounds().items():
-            if round_number <= committed_round and path.stem.partition("-")[0] not in retained_hashes:
+    def prune_history(
+        self, retained_hashes: Collection[str], committed_round: int, retained_rounds: Mapping[int, str]
+    ) -> None:
+        """Delete the files of the models that the study had dropped by `committed_round`.
+
+        For a retained model that the site never loaded, the next file has the tensors of that round, and stays.
+        """
+        rounds = self.list_history_rounds()
+        hashes = {path: path.stem.partition("-")[0] for path in rounds}
+        recorded_hashes = set(hashes.values())
+        substitute_rounds = {
+            min((number for number in rounds.values() if number > retained_round), default=None)
+            for retained_round, model_hash in retained_rounds.items()
+            if model_hash not in recorded_hashes
+        }
+        for path, number in rounds.items():
+            if number <= committed_round and hashes[path] not in retained_hashes and number not in substitute_rounds:
                 path.unlink(missing_ok=True)

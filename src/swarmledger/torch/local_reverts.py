@@ -3,7 +3,8 @@
 See journal/local-tensors-at-a-revert.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 from swarmledger.torch.local_files import TRAINED_ROUND_KEY, LocalFiles, read_metadata, read_tensor_file
@@ -18,11 +19,35 @@ def is_training_undone(trained_round: int, reverted_ranges: RevertedRanges) -> b
     return any(first_round <= trained_round <= revert_round for first_round, revert_round in reverted_ranges)
 
 
-def read_last_valid_record(files: LocalFiles, reverted_ranges: RevertedRanges) -> tuple[Tensors, dict[str, str]] | None:
-    """For a site that never loaded the revert's model, return the history's file with the last training in effect."""
+@dataclass(frozen=True)
+class Revert:
+    """`has_merged_update` tells whether a round has merged an update of this site."""
+
+    round: int
+    model_hash: str
+    reverted_ranges: RevertedRanges
+    has_merged_update: Callable[[int], bool]
+
+    @property
+    def target_round(self) -> int:
+        return max(first_round for first_round, number in self.reverted_ranges if number == self.round) - 1
+
+    def is_training_current(self, trained_round: int) -> bool:
+        """Return whether tensors of `trained_round` contain each merged training in effect, and no undone one."""
+        return not is_training_undone(trained_round, self.reverted_ranges) and not any(
+            self.has_merged_update(number)
+            for number in range(self.target_round, trained_round, -1)
+            if not is_training_undone(number, self.reverted_ranges)
+        )
+
+
+def read_last_valid_record(files: LocalFiles, revert: Revert) -> tuple[Tensors, dict[str, str]] | None:
+    """For a site that never loaded the revert's model, return the history's file that has its training, if any."""
     candidates: list[tuple[int, int, Path]] = []
     for path, model_round in files.list_history_rounds().items():
         trained_round = int(read_metadata(path, "delete it").get(TRAINED_ROUND_KEY, model_round))
-        if not is_training_undone(trained_round, reverted_ranges):
+        if not is_training_undone(trained_round, revert.reverted_ranges):
             candidates.append((trained_round, -model_round, path))
-    return read_tensor_file(max(candidates)[2], "delete it") if candidates else None
+    if not candidates or not revert.is_training_current(max(candidates)[0]):
+        return None
+    return read_tensor_file(max(candidates)[2], "delete it")

@@ -10,6 +10,7 @@ import torch
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.loading import load_tensors
 from swarmledger.torch.local_files import retry_while_disk_is_full
+from swarmledger.torch.local_reverts import Revert
 from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.replica import Replica
 from swarmledger.torch.session import RoundPlan, StudySession
@@ -37,7 +38,14 @@ class LocalTensorSync:
     def follow_revert(self, study: dict[str, Any], revert_round: int) -> None:
         if revert_round:
             entry = self._session.wait_for(lambda session: session.fetch_entry(revert_round))
-            self.keeper.follow_revert(revert_round, entry["model_hash"], study["reverted_ranges"])
+            revert = Revert(revert_round, entry["model_hash"], study["reverted_ranges"], self._has_merged_update)
+            self.keeper.follow_revert(revert)
+
+    def _has_merged_update(self, round_number: int) -> bool:
+        """For rank 0 alone."""
+        session = self._session.local_session
+        assert session is not None
+        return self._session.termination.run_wait(lambda: session.has_merged_update(round_number))
 
     def watch_untrained_layers(self) -> None:
         if self._ranks.rank == 0:

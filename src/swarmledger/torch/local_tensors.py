@@ -40,7 +40,7 @@ from swarmledger.torch.local_files import (
     read_tensor_file,
     write_tensor_file,
 )
-from swarmledger.torch.local_reverts import RevertedRanges, is_training_undone, read_last_valid_record
+from swarmledger.torch.local_reverts import Revert, is_training_undone, read_last_valid_record
 from swarmledger.torch.local_state import LocalState, Version
 from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.selection import TensorSelection
@@ -206,43 +206,38 @@ class LocalTensorKeeper:
         if self._backup_path is not None and path.exists() and not self._backup_path.exists():
             write_file(self._backup_path, path.read_bytes(), SECRET_MODE, overwrite=True)
 
-    def follow_revert(self, revert_round: int, model_hash: str, reverted_ranges: RevertedRanges) -> None:
+    def follow_revert(self, revert: Revert) -> None:
         """Load the local tensors that belong to the revert's `model_hash`. The next `record_score` stores them."""
         ranks, tensors = self._selection.shards.ranks, Tensors()
-        result = ranks.run_on_rank_zero(
-            lambda: self._read_revert_target(tensors, revert_round, model_hash, reverted_ranges)
-        )
+        result = ranks.run_on_rank_zero(lambda: self._read_revert_target(tensors, revert))
         if result is not None:
             metadata, unset_names = result
             load_tensors(self._module, ranks.broadcast_tensors(lambda: tensors), allow_resize=True)
             for name in unset_names:
                 self._unset_buffers[name]()
             self._extra_state.load_metadata(metadata)
-        self._revert_round = max(revert_round, self._revert_round)
+        self._revert_round = max(revert.round, self._revert_round)
 
-    def _read_revert_target(
-        self, tensors: Tensors, revert_round: int, model_hash: str, reverted_ranges: RevertedRanges
-    ) -> tuple[dict[str, str], set[str]] | None:
+    def _read_revert_target(self, tensors: Tensors, revert: Revert) -> tuple[dict[str, str], set[str]] | None:
         """Fill `tensors`, and return their metadata and the buffers that were None. None means that nothing changes."""
         has_trained_state = bool(self._file_names or self._extra_state.create_metadata())
-        if self._files is None or revert_round <= self._revert_round or not has_trained_state:
+        if self._files is None or revert.round <= self._revert_round or not has_trained_state:
             return None
-        path, is_undone = self._files.path, is_training_undone(self._trained_round, reverted_ranges)
-        record = self._files.read_history(model_hash, self._stored_metadata)
-        if record is None and is_undone:
-            record = read_last_valid_record(self._files, reverted_ranges)
-        values = self._read_earlier_values(self._files, record, f"round {revert_round}" if is_undone else None)
+        path, is_undone = self._files.path, is_training_undone(self._trained_round, revert.reverted_ranges)
+        record = self._files.read_history(revert.model_hash, self._stored_metadata)
+        if record is None and not revert.is_training_current(self._trained_round):
+            record, is_undone = read_last_valid_record(self._files, revert), True
+        values = self._read_earlier_values(self._files, record, f"round {revert.round}" if is_undone else None)
         if record is None or values is None:
             return None
         tensors.update(values)
         self._stored_names |= tensors.keys()
-        target_round = max(first_round for first_round, number in reverted_ranges if number == revert_round) - 1
-        self._trained_round = int(record[1].get(TRAINED_ROUND_KEY, target_round))
-        self._backup_path = path.with_suffix(f".reverted-{revert_round}")
+        self._trained_round = int(record[1].get(TRAINED_ROUND_KEY, revert.target_round))
+        self._backup_path = path.with_suffix(f".reverted-{revert.round}")
         logger.warning(
             "round %d reverts the local tensors to round %d; their later values move to %s",
-            revert_round,
-            target_round,
+            revert.round,
+            revert.target_round,
             self._backup_path,
         )
         return record[1], self._file_names - values.keys()
@@ -270,8 +265,7 @@ class LocalTensorKeeper:
         metadata, predecessor = self._stored_metadata, self._study["predecessor"]
         if predecessor is None or metadata.get("study_id") != predecessor["study_id"]:
             return None
-        # The training for the next round started from the successor's initial model, as after a restart.
-        last_valid_round = predecessor["round"] + 1
+        last_valid_round = predecessor["round"]
         if int(metadata["round"]) <= last_valid_round or not (self._file_names or select_extra_state(metadata)):
             return None
         is_undone = int(metadata.get(TRAINED_ROUND_KEY, metadata["round"])) > last_valid_round
@@ -333,7 +327,9 @@ class LocalTensorKeeper:
             return
         self._files.remove_abandoned_files()
         if study["retained_models"] is not None:
-            self._files.prune_history(set(study["retained_models"]), study["committed_round"])
+            # A peer of 0.5.0 omits `retained_rounds`.
+            retained_rounds = dict(study.get("retained_rounds") or ())
+            self._files.prune_history(set(study["retained_models"]), study["committed_round"], retained_rounds)
 
     def _list_founder_names(self) -> set[str]:
         """Return the tensors that have the founder's values in the committed state, unless they are stored."""

@@ -87,14 +87,12 @@ class StudySession:
         if (task := self.task) is None:
             model = self._client.get_model(timeout_seconds=None)
             self.model_round, model_hash = model.round, model.model_hash
+            status = Backoff().retry_call(self._client.get_status)
+            settings: tuple[Any, ...] = None, status["training"], status["max_rounds"]
         else:
             self.model_round, model_hash = task.round - 1, task.base_model_hash
+            settings = task.round, task.config, task.max_rounds, task.max_steps, task.is_secure, task.is_private
         new_rounds = range(0) if loaded_round is None else range(loaded_round + 1, self.model_round + 1)
-        settings = (
-            ()
-            if task is None
-            else (task.round, task.config, task.max_rounds, task.max_steps, task.is_secure, task.is_private)
-        )
         return RoundPlan(self.model_round, model_hash, any(map(self._is_revert, new_rounds)), *settings)
 
     def fetch_site_history(self) -> dict[str, Any]:
@@ -110,6 +108,11 @@ class StudySession:
         while history.last_round < self.model_round:
             history.add_entry(self.fetch_entry(history.last_round + 1))
         return history.list_scores()
+
+    def has_merged_update(self, round_number: int) -> bool:
+        """Return whether a committed round has merged an update of this site. Waits through outages."""
+        outcome = Backoff().retry_call(lambda: self._client.get_outcome(round_number))
+        return outcome is not None and outcome.state == "merged"
 
     def report_evaluation(self, metrics: dict[str, float], sample_count: int | None) -> None:
         """Report the score of a model that no update of this site follows."""
