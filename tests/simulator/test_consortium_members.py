@@ -9,7 +9,7 @@ from simulator.consortium.scenario import ConsortiumScenario
 from simulator.runner import run_seeds
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.records import ChangeApprovals
-from swarmledger.ledger.governance import SetLifecycle
+from swarmledger.ledger.governance import RemoveMember, SetLifecycle
 from swarmledger.peer.approvals import propose_change, withdraw_approval
 from swarmledger.peer.consortium_view import ConsortiumView
 from swarmledger.peer.queries import get_latest_round
@@ -117,6 +117,45 @@ def test_rounds_continue_while_the_new_key_is_offline(run_script):
         await scenario._wait_until(lambda: old_site.member.key not in get_state(scenario).members, "the removal")
         new_site.start_process()
         await scenario._wait_for_recovery()
+
+    run_script(run_steps)
+
+
+async def replace_key(scenario, old_site):
+    scenario._start_site(new_site := scenario.spares[0])
+    old_site.stop_process(loses_power=True)
+    await scenario.operators.change_members(old_site, new_site)
+    await asyncio.sleep(2)
+
+
+def request_removal(machine, leaver):
+    return run_at_site(machine, propose_change(get_peer(machine), RemoveMember(leaver.member.name, leaver.member.key)))
+
+
+def test_removal_of_a_replaced_key_is_refused_because_it_would_not_exclude_the_site(run_script):
+    async def run_steps(scenario):
+        member, *_, old_site = sites = scenario.operators.members
+        await start_study(scenario, sites, round_interval_seconds=30.0)
+        await replace_key(scenario, old_site)
+        assert old_site.member.key in get_state(scenario).members
+        assert "once the study has admitted its new key" in str(await request_removal(member, old_site))
+        await scenario._wait_until(
+            lambda: old_site.member.key not in get_peer(member).history.state.members, "the entry"
+        )
+        assert "once the study has admitted its new key" in str(await request_removal(member, old_site))
+
+    run_script(run_steps)
+
+
+@pytest.mark.xfail(strict=True, reason="format 5 has two proposals for one removal, and a site approves only one")
+def test_approvals_of_a_removal_without_a_majority_outlast_a_key_replacement(run_script):
+    async def run_steps(scenario):
+        member, *_, old_site = sites = scenario.operators.members
+        await start_study(scenario, sites, round_interval_seconds=30.0)
+        await request_removal(member, old_site)
+        (proposal_id,) = get_peer(member).pending.proposals
+        await replace_key(scenario, old_site)
+        assert proposal_id in get_peer(member).pending.select_approved_by(member.member.key)
 
     run_script(run_steps)
 

@@ -79,6 +79,15 @@ class MembershipPlan:
             replaced_key in self._blocked_keys and not self._is_overruled(self._removals[replaced_key])
         )
 
+    def find_successor(self, key: Key) -> Member | None:
+        """Return the consortium's member as which the site of the removed `key` may still join the study."""
+        consortium = self._consortium
+        if key not in consortium.departures or (key in self._removals and self._is_overruled(self._removals[key])):
+            return None
+        keys = (item for item in sorted(find_site_keys(consortium, key)) if item in consortium.state.members)
+        successor_keys = (item for item in keys if self._proposal.is_invited(item) and self._may_join(item))
+        return next(map(consortium.state.members.get_member, successor_keys), None)
+
     def _may_join(self, key: Key) -> bool:
         state, proposal = self._study.state, self._proposal
         if key in state.members or state.is_finished or not self._consortium.is_complete:

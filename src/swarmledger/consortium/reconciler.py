@@ -71,6 +71,16 @@ class MemberReconciler(ConsortiumView):
             )
         return find_site_keys(history, key)
 
+    def check_request(self, change: Change) -> None:
+        if isinstance(change, RemoveMember) and (found := self._find_study()):
+            plan = MembershipPlan(self._root.history, self._peer.history, self._peer.pending, found[0])
+            if successor := plan.find_successor(change.key):
+                raise RequestError(
+                    "invalid_proposal",
+                    f"the consortium has replaced the key of {change.name!r}, which the study removes by itself; to "
+                    f"exclude the site, remove {successor.name!r} once the study has admitted its new key",
+                )
+
     def is_automatic(self, change: Change) -> bool:
         return change in self._plan_changes(self._peer.pending)
 

@@ -75,6 +75,7 @@ def check_capacity(pending: PendingProposals, proposal_id: bytes, change: Change
 def needs_proposal(peer: Peer, proposal_id: bytes, proposal: Proposal) -> bool:
     """Refuse an invalid change. One that is in effect needs a proposal only to end a contradicting, approved one."""
     state, pending, change = peer.history.state, peer.pending, proposal.change
+    peer.consortium.check_request(change)
     try:
         is_redundant = not isinstance(change, Revert) and is_in_effect(state.configuration, state.model_hash, change)
     except LedgerError as error:

@@ -24,6 +24,9 @@ class ConsortiumView:
         """Return all keys of the site of `key`. Raises RequestError while they are unknown."""
         return {key}
 
+    def check_request(self, change: Change) -> None:
+        """Raise RequestError if the automatic approvals would undo an operator's request of `change`."""
+
     def is_automatic(self, change: Change) -> bool:
         """Return whether this peer approves `change` without its operator, and would do so again."""
         return False
