@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 from urllib.parse import quote
 
@@ -82,4 +82,23 @@ def _convert_array(name: str, value: ArrayLike) -> NDArray[Any]:
         raise LedgerError(
             f"the array {name!r} must have unmasked integers or floats of up to 64 bits, got {array.dtype}"
         )
+    _check_labels(name, value)
     return array.astype(np.int64) if array.dtype.kind == "b" else array
+
+
+def _check_labels(name: str, value: object) -> None:
+    """The sites' arrays are added by position, so each label that `np.asarray` drops must equal its position."""
+    if isinstance(value, Sequence) and not isinstance(value, memoryview):
+        for item in value:
+            if not isinstance(item, int | float):
+                _check_labels(name, item)
+        return
+    # pandas has `axes`, xarray has `indexes`, and the tables of Arrow and Polars have a schema with `names`.
+    axes = [*getattr(value, "axes", ()), *getattr(value, "indexes", {}).values()]
+    has_named_columns = hasattr(getattr(value, "schema", None), "names")
+    if has_named_columns or any(list(map(str, axis)) != list(map(str, range(len(axis)))) for axis in axes):
+        raise LedgerError(
+            f"the array {name!r} has a {type(value).__name__} with labels, but the sites' arrays are added by "
+            "position; select the same labels in the same order at every site and pass a NumPy array, as in "
+            "counts.reindex(LABELS, fill_value=0).to_numpy() or table[COLUMNS].sum().to_numpy()"
+        )
