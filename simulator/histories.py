@@ -52,6 +52,6 @@ def _describe_history(history: History) -> dict[str, object]:
     fields: dict[str, object] = {"state": history.state.checkpoint_hash, "departures": list(history.departures.items())}
     if history.is_complete:
         fields["retained"], fields["proposals"] = history.retained.model_hashes, history.applied_proposal_rounds
-        fields["scores"] = history.scoreboard.compute_scores(history.state.members)
+        fields["scores"] = history.scoreboard.compute_scores(history)
         fields["members"] = [history.get_members(number + 1).keys for number in range(history.state.round)]
     return fields

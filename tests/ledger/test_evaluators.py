@@ -122,9 +122,7 @@ def test_scores_affect_neither_the_means_nor_the_retention():
 
     control, history = run_study(False), run_study(True)
     assert history.retained.model_hashes == control.retained.model_hashes and 2 in history.retained.model_hashes
-    assert history.scoreboard.compute_scores(history.state.members) == control.scoreboard.compute_scores(
-        control.state.members
-    )
+    assert history.scoreboard.compute_scores(history) == control.scoreboard.compute_scores(control)
     assert describe_evaluator_scores(history.scoreboard, 2)[0]["metrics"] == {"auc": 0.0}
 
 
@@ -143,5 +141,5 @@ def test_new_key_of_a_name_supersedes_and_a_later_member_has_other_scores():
     commit_merge(study)
     scoreboard = study.history.scoreboard
     assert [item["metrics"] for item in describe_evaluator_scores(scoreboard, 0)] == [{"auc": 0.6}]
-    assert scoreboard.compute_scores(study.state.members) == {0: {"auc": 0.9}}
+    assert scoreboard.compute_scores(study.history) == {0: {"auc": 0.9}}
     assert not study.history.has_left(record.key)

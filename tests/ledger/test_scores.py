@@ -13,14 +13,14 @@ from tests.ledger.builders import Study
 from tests.ledger.test_retention import commit_round
 
 
-def test_every_score_is_over_the_current_members():
+def test_score_keeps_the_members_of_its_round_after_a_removal():
     study = Study(2)
     for aucs in ((0.75, None), (1.0, 0.5), (0.875, None)):
         commit_round(study, *aucs)
     scoreboard = study.history.scoreboard
-    assert scoreboard.compute_scores(study.state.members) == {0: {"auc": 0.625}, 1: {"auc": 0.75}, 2: {"auc": 0.6875}}
+    assert scoreboard.compute_scores(study.history) == {0: {"auc": 0.625}, 1: {"auc": 0.75}, 2: {"auc": 0.6875}}
     study.commit_change(RemoveMember("site-1", study.keys[1]))
-    assert scoreboard.compute_scores(study.state.members) == {0: {"auc": 0.75}, 1: {"auc": 1.0}, 2: {"auc": 0.875}}
+    assert scoreboard.compute_scores(study.history) == {0: {"auc": 0.625}, 1: {"auc": 0.75}, 2: {"auc": 0.6875}}
 
 
 def test_newest_evaluation_overrides_base_model_metrics_in_any_order():
@@ -59,7 +59,7 @@ def test_only_a_stated_count_is_shown_and_the_training_count_is_the_default_weig
     study.commit_entry(study.create_entry(updates))
     scoreboard = study.history.scoreboard
     assert [item["sample_count"] for item in describe_evaluations(study.history, scoreboard, 0)] == [100, None]
-    assert scoreboard.compute_scores(study.state.members) == {0: {"auc": 0.625}}
+    assert scoreboard.compute_scores(study.history) == {0: {"auc": 0.625}}
 
 
 def test_best_score_names_its_estimates_and_takes_none_from_a_reverted_model():
@@ -79,8 +79,8 @@ def test_site_that_reports_another_metric_stays_in_the_mean():
     commit_round(study, 0.5, 0.25)
     commit_round(study, 1.0, evaluations=(study.create_evaluation(1, 1, dice=0.5),))
     scoreboard, expected = study.history.scoreboard, {"auc": 0.625, "dice": 0.5}
-    assert scoreboard.compute_scores(study.state.members)[1] == expected
-    assert scoreboard.compute_scores(study.state.members, 1, 1) == {1: expected}
+    assert scoreboard.compute_scores(study.history)[1] == expected
+    assert scoreboard.compute_scores(study.history, 1, 1) == {1: expected}
 
 
 def test_evaluation_of_other_metrics_leaves_the_weight_of_base_model_metrics():
@@ -91,7 +91,7 @@ def test_evaluation_of_other_metrics_leaves_the_weight_of_base_model_metrics():
     ]
     study.commit_entry(replace(study.create_entry(updates), evaluations=(study.create_evaluation(0, 0, dice=0.25),)))
     scoreboard = study.history.scoreboard
-    assert scoreboard.compute_scores(study.state.members) == {0: {"auc": 0.75, "dice": 0.25}}
+    assert scoreboard.compute_scores(study.history) == {0: {"auc": 0.75, "dice": 0.25}}
     assert scoreboard.get_values(0, "auc") == {study.keys[0]: (10, 0.5), study.keys[1]: (10, 1.0)}
 
 

@@ -62,7 +62,7 @@ def describe_history(history, entries):
     return (
         [describe_entry(history, committed) for committed in entries],
         [describe_evaluations(history, history.scoreboard, number) for number in range(len(entries) + 1)],
-        history.scoreboard.compute_scores(history.state.members),
+        history.scoreboard.compute_scores(history),
         history.retained.model_hashes,
         msgspec.msgpack.decode(history.encode_snapshot(), type=Snapshot),
     )
@@ -142,9 +142,9 @@ def test_integrity_check_covers_the_entries_before_the_snapshot(ledger, database
 
 
 def test_scores_of_a_range_equal_those_of_the_whole_ledger(ledger):
-    scoreboard, members = ledger[0].history.scoreboard, ledger[0].state.members
-    for round_number, expected in scoreboard.compute_scores(members).items():
-        assert scoreboard.compute_scores(members, round_number, round_number) == {round_number: expected}
+    scoreboard, history = ledger[0].history.scoreboard, ledger[0].history
+    for round_number, expected in scoreboard.compute_scores(history).items():
+        assert scoreboard.compute_scores(history, round_number, round_number) == {round_number: expected}
 
 
 def test_worker_processes_report_the_first_invalid_round(ledger, monkeypatch):

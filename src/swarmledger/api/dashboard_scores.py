@@ -55,7 +55,9 @@ class ScoreCache:
         summarize_scores = partial(_summarize_scores, peer.history, ranking, round_count)
         requests = [self._summaries.get_fields(peer, ranking, summarize_scores)]
         if selected_round is not None:
-            requests.append(self._selections.get_fields(peer, selected_round, partial(_score_round, selected_round)))
+            requests.append(
+                self._selections.get_fields(peer, selected_round, partial(_score_round, peer.history, selected_round))
+            )
         results = await asyncio.gather(*requests)
         reverting_rounds = dict(pair for fields in results for pair in fields.get("reverted_by", ()))
         return _EMPTY_FIELDS | results[0] | results[-1] | {"reverted_by": sorted(reverting_rounds.items())}
@@ -94,13 +96,19 @@ class _FieldCache:
 
 
 async def compute_score_series(peer: Peer) -> dict[str, list[tuple[int, float]]]:
-    """Return a sample of each metric's scores by round, for the chart that compares a consortium's studies."""
+    """Return a sample of each metric's scores without the reverted rounds.
+
+    They are for the chart that compares a consortium's studies.
+    """
     state, scoreboard = peer.history.state, create_scoreboard(peer)
     summarize_scores = partial(_summarize_scores, peer.history, None, _SERIES_ROUND_COUNT, state, scoreboard)
+    fields = await peer.runtime.run_blocking(summarize_scores)
+    reverting_rounds = dict(fields["reverted_by"])
     series: dict[str, list[tuple[int, float]]] = {}
-    for round_number, values in (await peer.runtime.run_blocking(summarize_scores))["scores"]:
-        for name, value in values.items():
-            series.setdefault(name, []).append((round_number, value))
+    for round_number, values in fields["scores"]:
+        if round_number not in reverting_rounds:
+            for name, value in values.items():
+                series.setdefault(name, []).append((round_number, value))
     return series
 
 
@@ -121,7 +129,7 @@ def _summarize_scores(
     evaluator_rounds = sorted(scoreboard.index.evaluator_rounds)[-round_count:]
     origin_rounds = [(number, scoreboard.origin_rounds[number]) for number in sorted(numbers)]
     origins = {origin for _, origin in origin_rounds}
-    scores = {origin: table for origin, table in scoreboard.iterate_scores(state.members, 0) if origin in origins}
+    scores = {origin: table for origin, table in scoreboard.iterate_scores(history, 0) if origin in origins}
     tables = [(number, *_split_scores(scores[origin])) for number, origin in origin_rounds if origin in scores]
     return {
         "reverted_by": _list_reverts(scoreboard, sorted(numbers)),
@@ -138,11 +146,11 @@ def _summarize_scores(
     }
 
 
-def _score_round(round_number: int, state: StudyState, scoreboard: Scoreboard) -> dict[str, Any]:
+def _score_round(history: History, round_number: int, state: StudyState, scoreboard: Scoreboard) -> dict[str, Any]:
     if round_number >= len(scoreboard.origin_rounds):
         return {}
     origin = scoreboard.origin_rounds[round_number]
-    scores = dict(scoreboard.iterate_scores(state.members, origin, origin)).get(origin, {})
+    scores = dict(scoreboard.iterate_scores(history, origin, origin)).get(origin, {})
     return {
         "selected_score": (round_number, *_split_scores(scores)),
         "selected_evaluator_scores": (round_number, describe_evaluator_scores(scoreboard, round_number)),

@@ -211,7 +211,7 @@ def _write_curves(reader: SiteReader, entries: Iterable[dict[str, Any]], directo
 
     reader.site.check_output_path(directory)
     scoreboard = reader.create_scoreboard()
-    scores = scoreboard.compute_scores(reader.history.state.members)
+    scores = dict(scoreboard.iterate_scores(reader.history, 0))
     run_count = write_runs(directory, iterate_site_rounds(entries, reader.history, scoreboard), scores)
     print_line(f"Wrote {run_count} runs. View them with `tensorboard --logdir {directory}`.")
 

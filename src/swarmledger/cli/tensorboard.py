@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.scores import Score
 from swarmledger.site.site_rounds import EVALUATOR_OUTCOME, SiteRound
 from swarmledger.text import escape_text
 
@@ -27,7 +28,7 @@ _MAX_NAME_LENGTH = 50
 _BATCH_EVENT_COUNT = 20_000
 
 
-def write_runs(directory: Path, rows: Iterable[SiteRound], scores: Mapping[int, Mapping[str, float]]) -> int:
+def write_runs(directory: Path, rows: Iterable[SiteRound], scores: Mapping[int, Mapping[str, Score]]) -> int:
     """Replace the event files of an earlier export, keep all other files, and return the number of runs."""
     outdated_paths = [
         path for run in ("study", "sites/*", "evaluators/*") for path in directory.glob(f"{run}/events.*{_FILE_SUFFIX}")
@@ -55,23 +56,28 @@ def write_runs(directory: Path, rows: Iterable[SiteRound], scores: Mapping[int, 
 
 
 def _iterate_events(
-    rows: Iterable[SiteRound], scores: Mapping[int, Mapping[str, float]]
+    rows: Iterable[SiteRound], scores: Mapping[int, Mapping[str, Score]]
 ) -> Iterator[tuple[str, bytes]]:
-    """Yield each encoded event with the name of its run."""
+    """Yield each encoded event with the name of its run. A reverted round keeps only the tags `update/*`."""
     times: dict[int, float] = {}
+    reverted_rounds: set[int] = set()
     for row in rows:
         times[row.round] = datetime.datetime.fromisoformat(row.proposed_at).timestamp()
         scalars = {
             f"{group}/{name}": value for (group, name), value in row.values.items() if group != "base_model_metrics"
         }
+        if row.reverted_by:
+            reverted_rounds.add(row.round)
+            scalars = {"update/reverted_by": row.reverted_by}
         fields = {"sample_count": row.sample_count, "step_count": row.step_count, "distance": row.distance}
         scalars |= {f"update/{name}": value for name, value in fields.items() if value is not None}
         parent = "evaluators" if row.outcome == EVALUATOR_OUTCOME else "sites"
         if row.outcome not in (None, EVALUATOR_OUTCOME):
             scalars["update/is_merged"] = row.outcome == "merged"
         yield f"{parent}/{_get_directory_name(row.member)}", _encode_event(row.round, times, scalars)
-    for round_number in sorted(scores.keys() & times.keys()):
-        scalars = {f"evaluation/{name}": value for name, value in scores[round_number].items()}
+    for round_number in sorted((scores.keys() & times.keys()) - reverted_rounds):
+        scalars = {f"evaluation/{name}": score.value for name, score in scores[round_number].items()}
+        scalars |= {f"estimate_count/{name}": count for name, (_, count) in scores[round_number].items() if count}
         yield "study", _encode_event(round_number, times, scalars)
 
 

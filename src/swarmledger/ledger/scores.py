@@ -10,8 +10,8 @@ import functools
 import itertools
 import operator
 import sys
-from collections.abc import Container, Iterable, Iterator, Mapping
-from typing import NamedTuple, Self
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple, Protocol, Self
 
 import msgspec
 
@@ -52,6 +52,14 @@ class Score(NamedTuple):
     value: float
     estimate_count: int
     """The number of members that count with their value of another model."""
+
+
+class MemberHistory(Protocol):
+    """The part of a `History` that has the members of each round."""
+
+    membership_rounds: list[int]
+
+    def get_members(self, round_number: int) -> MemberSet: ...
 
 
 class ScoreIndex(msgspec.Struct):
@@ -216,42 +224,45 @@ class Scoreboard:
         return {name: self._weigh_reports(items, name, round_number) for name, items in reports.items()}
 
     def compute_scores(
-        self, member_keys: Container[Key], first_round: int = 0, last_round: int = sys.maxsize
+        self, history: MemberHistory, first_round: int = 0, last_round: int = sys.maxsize
     ) -> dict[int, dict[str, float]]:
         """Return the score of each scored model that a round of the inclusive range produced.
 
-        That is every metric's weighted mean over `member_keys`. A member without a value for a model counts with an
-        estimate: its previous value of that metric, or else its first one. All scores are thus over the same sites,
-        and none is high because a site with difficult data was absent. A reverted model gives no estimate.
+        That is every metric's weighted mean over the sites that scored the model and those of `list_model_sites`. A
+        member without a value counts with an estimate: its previous value of that metric, or else its first one. So
+        no score is high because a site with difficult data was absent. A reverted model gives no estimate.
         """
         return {
             round_number: {name: score.value for name, score in scores.items()}
-            for round_number, scores in self.iterate_scores(member_keys, first_round, last_round)
+            for round_number, scores in self.iterate_scores(history, first_round, last_round)
         }
 
     def iterate_scores(
-        self, member_keys: Container[Key], first_round: int, last_round: int = sys.maxsize
+        self, history: MemberHistory, first_round: int, last_round: int = sys.maxsize
     ) -> Iterator[tuple[int, dict[str, Score]]]:
         """Yield the results of `compute_scores`, each with the number of its estimates."""
-        rounds = self.index.scored_rounds
-        estimates = self._find_estimates(member_keys, first_round)
+        rounds, membership_index, member_keys = self.index.scored_rounds, -1, []
+        estimates = self._find_estimates(first_round)
         for round_number in rounds[bisect.bisect_left(rounds, first_round) : bisect.bisect_right(rounds, last_round)]:
+            if (index := bisect.bisect_right(history.membership_rounds, round_number)) != membership_index:
+                membership_index, member_keys = index, self.list_model_sites(history, round_number)
             scores = {}
             for name, site_values in self.get_metric_values(round_number).items():
-                member_values = {key: pair for key, pair in site_values.items() if key in member_keys}
-                counted_values = estimates.get(name, {}) | member_values
-                mean = compute_mean((counted_values if member_values else site_values).values())
-                scores[name] = Score(mean, len(counted_values) - len(member_values) if member_values else 0)
+                known_values = estimates.setdefault(name, {})
+                pairs = [known_values[key] for key in member_keys if key not in site_values and key in known_values]
+                scores[name] = Score(compute_mean([*site_values.values(), *pairs]), len(pairs))
                 if self.find_reverting_round(round_number) is None:
-                    estimates[name] = counted_values
+                    known_values.update(site_values)
             yield round_number, scores
 
-    def find_estimated_keys(self, member_keys: Container[Key], origin_round: int, metric: str) -> set[Key]:
+    def list_model_sites(self, history: MemberHistory, origin_round: int) -> list[Key]:
+        """Return the newest key of each member of the round after `origin_round`, which trains from its model."""
+        return list(dict.fromkeys(map(self.get_site_key, history.get_members(origin_round + 1).keys)))
+
+    def find_estimated_keys(self, history: MemberHistory, origin_round: int, metric: str) -> set[Key]:
         """Return the members that count with an estimate in a model's result of `compute_scores`."""
-        values = self.get_values(origin_round, metric)
-        if not any(key in member_keys for key in values):
-            return set()
-        return self._find_estimates(member_keys, origin_round).get(metric, {}).keys() - values.keys()
+        keys = self._find_estimates(origin_round).get(metric, {}).keys() - self.get_values(origin_round, metric).keys()
+        return keys.intersection(self.list_model_sites(history, origin_round))
 
     def find_best_round(self, metric: str, mode: str, round_numbers: Iterable[int] | None = None) -> int | None:
         """Return the origin round of the best model of `round_numbers` that has `metric` and is not reverted."""
@@ -278,22 +289,39 @@ class Scoreboard:
         rounds = (number for number in reversed(range(len(self.origin_rounds))) if self.origin_rounds[number] == number)
         return min(itertools.islice(rounds, SCORE_TIMEOUT_MERGES))
 
-    def _find_estimates(self, member_keys: Container[Key], first_round: int) -> dict[str, _SiteValues]:
-        """Return each member's last value of each metric before `first_round`, or else its first one."""
+    def _find_estimates(self, first_round: int) -> dict[str, _SiteValues]:
+        """Return each site's last value of each metric before `first_round`, or else its first one."""
         index, site_keys = self.index, list(self.index.site_indices)
-        series_by_round: dict[int, list[tuple[Key, str]]] = {}
-        previous_position = bisect.bisect_left(index.scored_rounds, first_round) - 1
+        position = bisect.bisect_left(index.scored_rounds, first_round)
         spans: dict[tuple[Key, str], tuple[int, ...]] = {}
         for (site_index, name), span in index.metric_spans.items():
-            if (key := self.get_site_key(site_keys[site_index])) in member_keys:
-                spans[key, name] = spans.get((key, name), ()) + span
-        for series, bounds in spans.items():
-            first, last = min(bounds), max(bounds)
-            start_round = first if first >= first_round else min(last, index.scored_rounds[previous_position])
-            series_by_round.setdefault(start_round, []).append(series)
+            key = self.get_site_key(site_keys[site_index])
+            spans[key, name] = spans.get((key, name), ()) + span
+        earlier_rounds, later_rounds = index.scored_rounds[:position], index.scored_rounds[position:]
         estimates: dict[str, _SiteValues] = {}
+        start_rounds = {
+            series: min(max(bounds), earlier_rounds[-1])
+            for series, bounds in spans.items()
+            if min(bounds) < first_round
+        }
+        self._collect_estimates(reversed(earlier_rounds), start_rounds, estimates)
+        start_rounds = {
+            (key, name): max(min(bounds), later_rounds[0])
+            for (key, name), bounds in spans.items()
+            if max(bounds) >= first_round and key not in estimates.get(name, {})
+        }
+        self._collect_estimates(later_rounds, start_rounds, estimates)
+        return estimates
+
+    def _collect_estimates(
+        self, rounds: Iterable[int], start_rounds: Mapping[tuple[Key, str], int], estimates: dict[str, _SiteValues]
+    ) -> None:
+        """Add each site's and metric's first value in `rounds` from its start round on, skipping reverted models."""
+        series_by_round: dict[int, list[tuple[Key, str]]] = {}
+        for series, start_round in start_rounds.items():
+            series_by_round.setdefault(start_round, []).append(series)
         missing_series: list[tuple[Key, str]] = []
-        for round_number in reversed(index.scored_rounds):
+        for round_number in rounds:
             missing_series += series_by_round.get(round_number, [])
             if missing_series and self.find_reverting_round(round_number) is None:
                 values = self.get_metric_values(round_number)
@@ -301,7 +329,6 @@ class Scoreboard:
                     if pair := values.get(name, {}).get(key):
                         estimates.setdefault(name, {})[key] = pair
                 missing_series = [(key, name) for key, name in missing_series if key not in estimates.get(name, {})]
-        return estimates
 
     def _is_scored(self, origin_round: int) -> bool:
         position = bisect.bisect_left(self.index.scored_rounds, origin_round)

@@ -198,14 +198,15 @@ def describe_best_round(
     retained_round = scoreboard.find_best_round(metric, mode, retained_rounds) if is_pruned else overall_round
     best_round = overall_round if retained_round is None else retained_round
     scoring_keys = scoreboard.get_values(best_round, metric)
-    estimated_keys = scoreboard.find_estimated_keys(history.state.members, best_round, metric)
+    estimated_keys = scoreboard.find_estimated_keys(history, best_round, metric)
+    names = {key: history.find_name(key) for key in scoreboard.list_model_sites(history, best_round)}
     return {
         "round": best_round,
         "metric": metric,
         "mode": mode,
-        "value": scoreboard.compute_scores(history.state.members, best_round, best_round)[best_round][metric],
-        "members_without_score": [member.name for member in history.state.members if member.key not in scoring_keys],
-        "estimated_members": [member.name for member in history.state.members if member.key in estimated_keys],
+        "value": scoreboard.compute_scores(history, best_round, best_round)[best_round][metric],
+        "members_without_score": [name for key, name in names.items() if key not in scoring_keys],
+        "estimated_members": [name for key, name in names.items() if key in estimated_keys],
         "model_hash": history.model_hashes[best_round].hex(),
         "best_retained_round": retained_round,
         "better_pruned_round": overall_round if is_pruned else None,

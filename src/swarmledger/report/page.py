@@ -155,13 +155,15 @@ def _create_curves(report: Report) -> Iterator[Element]:
     if curves := [curve for curve in report.learning_curves if len(curve.points) > 1]:
         yield from _create_heading(
             "Learning curves",
-            "Weighted means over the sites, without reverted rounds. A member that did not score a merged model counts "
-            f"with its previous score, or else its first. The dashed line marks round {report.round}.",
+            "Weighted means over each round's sites, without reverted rounds. At an orange point, a member did not "
+            "score the merged model, and counts with its previous score, or else its first. "
+            f"The dashed line marks round {report.round}.",
         )
     for curve in curves:
         reference = [(report.round, -math.inf), (report.round, math.inf)]
         caption = create_element("figcaption", annotate_text(curve.metric, _CURVE_CAPTIONS[curve.source]))
-        yield create_element("figure", caption, create_plot(curve.points, "round", curve.metric, 170, reference, 1))
+        plot = create_plot(curve.points, "round", curve.metric, 170, reference, 1, dict(curve.estimate_counts))
+        yield create_element("figure", caption, plot)
 
 
 def _create_sites(report: Report) -> Iterator[Element]:

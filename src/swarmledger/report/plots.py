@@ -1,7 +1,7 @@
 """Line plots as static SVG, which need no script and scale in print."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
@@ -27,7 +27,13 @@ class _Axis(NamedTuple):
 
 
 def create_plot(
-    points: Points, x_title: str, y_title: str, height: int, reference: Points, min_x_step: float = 0
+    points: Points,
+    x_title: str,
+    y_title: str,
+    height: int,
+    reference: Points,
+    min_x_step: float = 0,
+    estimated_x_values: Container[float] = (),
 ) -> Element:
     """`reference` is a dashed line, which is clipped to the axes."""
     x_axis = _create_axis([x for x, _ in points], min_x_step)
@@ -52,8 +58,12 @@ def create_plot(
     if all(x_axis.low <= x <= x_axis.high for x, _ in reference):
         children.append(create_line(reference, "reference"))
     children.append(create_line(points, "curve"))
-    for x, y in (get_position(*point) for point in points if len(points) <= _MAX_MARKER_COUNT):
-        children.append(create_element("circle", cx=x, cy=y, r=2.2))
+    for point in points:
+        x, y = get_position(*point)
+        if point[0] in estimated_x_values:
+            children.append(create_element("circle", cx=x, cy=y, r=2.2, class_="estimated"))
+        elif len(points) <= _MAX_MARKER_COUNT:
+            children.append(create_element("circle", cx=x, cy=y, r=2.2))
     children.append(create_element("text", x_title, x=(left + right) / 2, y=bottom + 33))
     children.append(create_element("text", y_title, transform=f"translate(12 {_TOP + height / 2}) rotate(-90)"))
     width, description = right + _RIGHT_MARGIN, f"{y_title} by {x_title}"

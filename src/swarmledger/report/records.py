@@ -47,6 +47,8 @@ class LearningCurve(msgspec.Struct):
     source: Literal["merged_model", "local_models"]
     metric: str
     points: list[tuple[int, float]]
+    estimate_counts: list[tuple[int, int]] = []
+    """Each round whose point includes estimates, with their number."""
 
 
 class Participation(msgspec.Struct):

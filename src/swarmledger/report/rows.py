@@ -45,6 +45,8 @@ def iterate_rows(report: Report) -> Iterator[Row]:
     for item in report.learning_curves:
         for number, value in item.points:
             yield Row("learning_curve", source=item.source, name=item.metric, position=number, value=value)
+        for number, count in item.estimate_counts:
+            yield Row("estimate_count", source=item.source, name=item.metric, position=number, value=count)
     for site in report.participation:
         for field, value in msgspec.structs.asdict(site).items():
             if isinstance(value, int | float):
