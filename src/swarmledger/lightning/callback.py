@@ -119,22 +119,22 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
 
     def on_load_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: dict[str, Any]) -> None:
         self._resumed_position = (checkpoint.get("epoch", 0), checkpoint.get("global_step", 0))
+        if trainer.strategy.restore_checkpoint_after_setup:
+            self._extend_limits(trainer)
 
     def on_fit_start(self, trainer: Any, pl_module: Any) -> None:
-        """A checkpoint of a study may lie beyond the script's limits, which `configure_optimizers` has seen by now."""
-        epoch_index, global_step = self._resumed_position
-        # The steps of an optimizer without Lightning's wrapper do not count in `global_step`.
-        if self._limits is not None and (global_step > 0 or epoch_index > 0 or trainer.ckpt_path is not None):
-            self._limits.allow_next_epoch(epoch_index)
-            self._limits.allow_next_step(global_step)
+        """The strategy decides whether `on_load_checkpoint` runs before this hook or after it."""
+        if self._limits is not None:
             self._schedule_resets = [save_configuration(config.scheduler) for config in trainer.lr_scheduler_configs]
+        self._extend_limits(trainer)
 
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
         adapter = self._adapter
         # `fast_dev_run` trains on the first batches only, which must not reach the study.
         swarm = self.swarm = adapter.create_callback(pl_module, list(trainer.optimizers), bool(trainer.fast_dev_run))
-        while self._schedule_resets:
-            self._schedule_resets.pop()()
+        resets, self._schedule_resets = self._schedule_resets, []
+        for reset_schedule in reversed(resets) if self._is_resumed(trainer) else ():
+            reset_schedule()
         if self._limits is not None:
             swarm.framework.create_schedule_scope = self._limits.use_script_limits
         self._connect_optimizers(trainer, swarm)
@@ -203,6 +203,16 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
     def teardown(self, trainer: Any, pl_module: Any, stage: str) -> None:
         """Lightning's `Tuner` ends its `fit` without another hook."""
         self._release_trainer()
+
+    def _is_resumed(self, trainer: Any) -> bool:
+        """The steps of an optimizer without Lightning's wrapper do not count in `global_step`."""
+        return any(self._resumed_position) or trainer.ckpt_path is not None
+
+    def _extend_limits(self, trainer: Any) -> None:
+        """A checkpoint of a study may lie beyond the script's limits, which `configure_optimizers` has seen by now."""
+        if self._limits is not None and self._is_resumed(trainer):
+            self._limits.allow_next_epoch(self._resumed_position[0])
+            self._limits.allow_next_step(self._resumed_position[1])
 
     @contextmanager
     def _reorder_callbacks(self, trainer: Any) -> Iterator[None]:

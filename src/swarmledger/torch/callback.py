@@ -20,7 +20,8 @@ from swarmledger.client.update import Metrics, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.garbage_collection import defer_collections
-from swarmledger.torch.local_files import find_state_directory
+from swarmledger.torch.group_records import GroupRecords
+from swarmledger.torch.local_files import find_state_directory, format_identifier
 from swarmledger.torch.local_sync import LocalTensorSync
 from swarmledger.torch.metric_schedule import RoundScore
 from swarmledger.torch.model_guard import ModelGuard
@@ -390,7 +391,9 @@ class SwarmCallback:
             if study:
                 revert_rounds = [number for _, number in study["reverted_ranges"] if number <= plan.model_round]
                 self._optimizers.revert_round = max(revert_rounds, default=0)
-                restored_names = self._local_sync.start(study) if self.model_hash is None else set()
+                if self.model_hash is None:
+                    restored_names = self._local_sync.start(study)
+                    self._restore_optimizer_groups(study)
                 self._local_sync.follow_revert(study, self._optimizers.revert_round)
             start_time = time.monotonic()
             # They are views of the committed copy, whose buffer could otherwise not be reused.
@@ -431,6 +434,11 @@ class SwarmCallback:
         if privacy is not None and not privacy.reserve_next_step():
             self._stop_private_training(privacy)
         self._pacer.begin_training(self._session.seconds_left)
+
+    def _restore_optimizer_groups(self, study: dict[str, Any]) -> None:
+        directory = find_state_directory(self._site_directory)
+        name = f"optimizer-groups-{format_identifier(study['study_id'], study['member_key'])}.json"
+        self._optimizers.restore_groups(GroupRecords(directory and directory / name, self._shards, self._dry_run))
 
     def _start_private_round(self, plan: RoundPlan) -> PrivacyMonitor:
         if self._has_scores:

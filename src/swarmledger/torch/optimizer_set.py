@@ -7,9 +7,11 @@ from contextlib import ExitStack
 
 import torch
 from torch.optim import Optimizer
+from torch.utils.hooks import RemovableHandle
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
+from swarmledger.torch.group_records import GroupRecords
 from swarmledger.torch.optimization import (
     Anchors,
     ProximalTerm,
@@ -44,6 +46,10 @@ class OptimizerSet:
         self._module, self._script_optimizers, self._proximal_mu = module, optimizers, proximal_mu
         self._proximal_term = self._create_proximal_term({})
         self._load_hooks = ExitStack()
+        self._records: GroupRecords | None = None
+        self._record_hooks: dict[Optimizer, RemovableHandle] = {}
+        self._untrained_optimizers: list[Optimizer] = []
+        """Those without state at the last `record_revert`."""
 
     def update_optimizers(self) -> list[Optimizer]:
         """Add those that the script has created since, and refuse any that cannot continue from a loaded model."""
@@ -66,7 +72,17 @@ class OptimizerSet:
                     f"{type(optimizer).__name__} keeps different weights for training and for evaluation, and only one "
                     "set can be merged; use an optimizer such as AdamW, with a learning-rate schedule"
                 )
+        for optimizer in self._list_hookable_optimizers():
+            if self._records is not None and optimizer not in self._record_hooks:
+                self._record_hooks[optimizer] = optimizer.register_state_dict_post_hook(self._record_checkpoint)
         return self.optimizers
+
+    def restore_groups(self, records: GroupRecords) -> None:
+        """Collective. Complete a checkpoint that the script has loaded, and record those that it saves from now on."""
+        self._records = records
+        self.update_optimizers()
+        for optimizer in self._list_hookable_optimizers():
+            records.restore_groups(optimizer)
 
     def check_step(self) -> None:
         # The script may have created its optimizer after `on_train_begin`.
@@ -90,15 +106,22 @@ class OptimizerSet:
     def record_revert(self) -> None:
         for optimizer in self.update_optimizers() if self.revert_round else ():
             self._mark_groups(optimizer)
+        self._untrained_optimizers = [item for item in self._list_hookable_optimizers() if not _has_trained_state(item)]
 
     def has_state_before_revert(self) -> bool:
         return self.revert_round > 0 and any(map(self._is_outdated, unwrap_optimizers(self.optimizers)))
 
     def watch_checkpoints(self) -> None:
         """Until `stop_watching_checkpoints`, reset an optimizer that loads state from before the revert."""
-        for optimizer in unwrap_optimizers(self.optimizers) if self.revert_round else ():
-            if "_optimizer_load_state_dict_post_hooks" in vars(optimizer):
-                self._load_hooks.callback(optimizer.register_load_state_dict_post_hook(self._check_checkpoint).remove)
+        for optimizer in self._list_hookable_optimizers():
+            # It precedes the schedule's hook, which needs the restored keys.
+            hook = optimizer.register_load_state_dict_post_hook(self._check_checkpoint, prepend=True)
+            self._load_hooks.callback(hook.remove)
+        for optimizer in self._untrained_optimizers if self.revert_round else ():
+            # A distributed checkpoint from before the revert would not load into groups with this key.
+            for group in optimizer.param_groups:
+                group.pop(_REVERT_KEY, None)
+            self._load_hooks.callback(self._mark_groups, optimizer)
 
     def stop_watching_checkpoints(self) -> None:
         self._load_hooks.close()
@@ -106,12 +129,27 @@ class OptimizerSet:
     def release(self) -> None:
         self._load_hooks.close()
         self._proximal_term.release()
+        while self._record_hooks:
+            self._record_hooks.popitem()[1].remove()
+
+    def _list_hookable_optimizers(self) -> list[Optimizer]:
+        """A wrapper may skip `Optimizer.__init__`, and then has no hooks."""
+        optimizers = unwrap_optimizers(self.optimizers)
+        return [optimizer for optimizer in optimizers if "_optimizer_load_state_dict_post_hooks" in vars(optimizer)]
+
+    def _record_checkpoint(self, optimizer: Optimizer, state_dict: object) -> None:
+        assert self._records is not None
+        self._records.record_groups(optimizer)
 
     def _create_proximal_term(self, anchors: Anchors) -> ProximalTerm:
         optimizers = unwrap_optimizers(self._script_optimizers) if self._proximal_mu else []
         return ProximalTerm(optimizers, self._proximal_mu, anchors)
 
     def _check_checkpoint(self, optimizer: Optimizer) -> None:
+        assert self._records is not None
+        self._records.restore_groups(optimizer)
+        if not self.revert_round:
+            return
         if self._is_outdated(optimizer):
             logger.warning(
                 "the optimizer's checkpoint precedes the revert of round %d; reset its state", self.revert_round
@@ -125,9 +163,13 @@ class OptimizerSet:
 
     def _is_outdated(self, optimizer: Optimizer) -> bool:
         """Return whether it has state that is not known to follow the revert."""
-        return any(map(_is_trained_state, optimizer.state.values())) and all(
+        return _has_trained_state(optimizer) and all(
             group.get(_REVERT_KEY, 0) < self.revert_round for group in optimizer.param_groups
         )
+
+
+def _has_trained_state(optimizer: Optimizer) -> bool:
+    return any(map(_is_trained_state, optimizer.state.values()))
 
 
 def _is_trained_state(state: object) -> bool:

@@ -6,6 +6,7 @@ from typing import Any
 
 logger = logging.getLogger("swarmledger.torch")
 
+KEY_PREFIX = "swarmledger_"
 # The position, rate and index with which a parameter group was added. As a key of the group, it is in each checkpoint.
 ORIGIN_KEY = "swarmledger_origin"
 # For a rate that the script has set: the number of scores before it, the last of them, and the group's former origin.

@@ -15,7 +15,7 @@ from torch.optim.lr_scheduler import (
 )
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.metric_schedule import is_metric_scheduler, record_initial_rates
+from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.optimization import get_rates
 from swarmledger.torch.overrides import override_members
 from swarmledger.torch.parameter_groups import record_loaded_rate
@@ -53,13 +53,12 @@ def get_schedule_length(scheduler: LRScheduler) -> int | None:
 
 def save_configuration(scheduler: Any) -> Callable[[], None]:
     """Return a function that undoes what a checkpoint loads into `scheduler`, such as the length of another study."""
-    if is_metric_scheduler(scheduler):
-        record_initial_rates(scheduler)
-    elif not is_step_scheduler(scheduler):
+    if not (is_metric_scheduler(scheduler) or is_step_scheduler(scheduler)):
         return lambda: None
     state = scheduler.state_dict()
     settings = [
-        {key: value for key, value in group.items() if key.endswith(("_lr", "_momentum"))}
+        {"initial_lr": float(group["lr"])}
+        | {key: value for key, value in group.items() if key.endswith(("_lr", "_momentum"))}
         for group in scheduler.optimizer.param_groups
     ]
 
