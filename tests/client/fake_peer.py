@@ -79,11 +79,12 @@ class FakePeer:
 
     def describe_entry(self, round_number):
         updates = [
-            {"sample_count": sample_count, "base_model_metrics": metrics}
-            for sample_count, metrics in self.scores.get(round_number, [])
+            {"member": f"site-{index}", "sample_count": sample_count, "base_model_metrics": metrics}
+            for index, (sample_count, metrics) in enumerate(self.scores.get(round_number, []))
         ]
         entry = {"round": round_number, "model_hash": hash_bytes(self.models[round_number]), "updates": updates}
         entry |= {"compression": self.encoding, "secure_aggregation": False}
+        entry["members"] = [f"site-{index}" for index in range(max(map(len, self.scores.values()), default=1))]
         return entry | {"changes": self.changes.get(round_number, [])}
 
     def get_status(self):

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import random
 
 import pytest
 
@@ -11,6 +12,7 @@ from torch.optim import lr_scheduler, swa_utils  # noqa: E402
 
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback  # noqa: E402
+from swarmledger.torch.metric_schedule import ScoreHistory  # noqa: E402
 from swarmledger.torch.schedule import StudySchedule  # noqa: E402
 from swarmledger.torch.step_track import save_configuration  # noqa: E402
 from tests.differential import workload  # noqa: E402
@@ -168,10 +170,36 @@ def collect_rates(callback, optimizer, scheduler, round_count):
 
 
 def test_plateau_scheduler_follows_the_weighted_mean_of_the_ledger(peer):
-    """The other site's loss improves the mean in rounds 2 and 4. Round 3 would improve an unweighted one."""
-    other_scores = [(1, 9.0), (1, 7.0), (99, 6.0), (1, 3.0)]
-    peer.scores = {index: [(count, {"loss": loss})] for index, (count, loss) in enumerate(other_scores, start=1)}
+    """The other sites' losses improve the mean in rounds 2 and 4. Round 3 would improve an unweighted one."""
+    losses = enumerate([(9.0, 9.0), (9.0, 7.0), (1.0, 8.0), (1.0, 3.0)], start=1)
+    peer.scores = {index: [(1, {"loss": small}), (99, {"loss": large})] for index, (small, large) in losses}
     assert collect_rates(*start_plateau_trainer(peer), 5) == [1, 1, 1, 0.5, 0.5]
+
+
+def test_round_without_the_hardest_site_reduces_no_rate(peer):
+    hard_scores = [{"loss": 9.0}, {}, {"loss": 8.0}, {"loss": 7.0}]
+    peer.scores = {index: [(1, {"loss": 1 / index}), (1, item)] for index, item in enumerate(hard_scores, start=1)}
+    assert collect_rates(*start_plateau_trainer(peer), 5) == [1] * 5
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_pooled_score_falls_while_each_sites_score_does_whoever_takes_part(seed):
+    generator, entries = random.Random(seed), {}
+    losses = {name: generator.uniform(-seed, 20) for name in "abcde"}
+    for number in range(1, 40):
+        losses = {name: loss - generator.uniform(0.01, 0.2) for name, loss in losses.items()}
+        members = ["a", *generator.sample("bcde", 3)]
+        updates = [
+            {"member": name, "sample_count": generator.choice([5, 5, 50]), "base_model_metrics": {"loss": losses[name]}}
+            for name in members[: generator.randint(1, 4)]
+        ]
+        entries[number] = {"round": number, "members": members, "updates": updates, "changes": []}
+    entries[40] = entries[39] | {"round": 40, "updates": [], "changes": [{"type": "revert", "round": 20}]}
+    history = ScoreHistory(entries.__getitem__)
+    scores = history.fetch_scores(39)
+    values = [score.metrics["loss"] for score in scores]
+    assert len(values) == 39 and values == sorted(set(values), reverse=True)
+    assert history.fetch_scores(40) == scores[:20]
 
 
 @pytest.mark.parametrize("max_rounds", [8, None])

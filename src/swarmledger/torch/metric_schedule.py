@@ -4,7 +4,8 @@ The scores are the `base_model_metrics` of merged updates. Unlike evaluations, t
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from swarmledger.torch.dtensors import get_class_names
@@ -12,9 +13,12 @@ from swarmledger.torch.scheduler_counters import SchedulerCounters
 
 _METRIC_SCHEDULERS = {"ReduceLROnPlateau", "GreedyLR"}
 
+_Reports = dict[str, tuple[int, float]]
+"""The weight and the value of one metric, by the name of each site."""
+
 
 class RoundScore(NamedTuple):
-    """The weighted means over the updates that `round` has merged. They describe the model of the round before."""
+    """The metrics after the updates that `round` has merged. They describe the model of the round before."""
 
     round: int
     metrics: dict[str, float]
@@ -24,30 +28,73 @@ def is_metric_scheduler(scheduler: object) -> bool:
     return bool(get_class_names(scheduler) & _METRIC_SCHEDULERS)
 
 
-class ScoreHistory:
-    """Holds the scores of the entries up to `last_round`."""
+class _PooledMetric:
+    """The weighted mean of each member's latest score. It changes only if a site's own score does.
+
+    A scheduler compares each value with its best one, so the presence and the weights of sites must not move it.
+    """
 
     def __init__(self) -> None:
-        self._records: list[tuple[RoundScore, int]] = []
-        """Each round's score, and the round from whose model it continues."""
+        self._reports: _Reports = {}
+        self._scale, self._offset = 1.0, 0.0
 
-    @property
-    def last_round(self) -> int:
-        return len(self._records)
+    def add_reports(self, reports: _Reports, members: Collection[str]) -> float | None:
+        """Return the round's value, or None if only sites without an earlier score have reported."""
+        previous = self._reports
+        self._reports = {name: report for name, report in previous.items() if name in members} | reports
+        mean = _compute_mean(self._reports)
+        if not previous:
+            return mean
+        updated = {name: (weight, self._reports.get(name, (0, value))[1]) for name, (weight, value) in previous.items()}
+        result = self._scale * _compute_mean(updated) + self._offset
+        if updated != self._reports:
+            # A factor keeps the sign, on which a scheduler's relative threshold depends.
+            self._scale, self._offset = (result / mean, 0.0) if result * mean > 0 else (1.0, result - mean)
+        return None if previous.keys().isdisjoint(reports) else result
 
-    def add_entry(self, entry: Mapping[str, Any]) -> None:
-        """`entry` is the description of the round after `last_round`."""
-        targets = [change["round"] for change in entry["changes"] if change["type"] == "revert"]
-        score = RoundScore(entry["round"], _compute_means(entry["updates"]))
-        self._records.append((score, targets[-1] if targets else self.last_round))
 
-    def list_scores(self) -> list[RoundScore]:
-        """Return the scores of the rounds from which the model of `last_round` descends, the oldest first."""
-        scores, round_number = [], self.last_round
-        while round_number > 0:
-            score, round_number = self._records[round_number - 1]
-            scores.append(score)
-        return [score for score in reversed(scores) if score.metrics]
+class ScoreHistory:
+    """`fetch_entry` returns the description of a committed round."""
+
+    def __init__(self, fetch_entry: Callable[[int], Mapping[str, Any]]) -> None:
+        self._fetch_entry = fetch_entry
+        self._parent_rounds: dict[int, int] = {}
+        """For each round that was read, the round from whose model it continues."""
+        self._scores: list[RoundScore] = []
+        self._metrics: defaultdict[str, _PooledMetric] = defaultdict(_PooledMetric)
+
+    def fetch_scores(self, model_round: int) -> list[RoundScore]:
+        """Return the scores of the rounds from which the model of `model_round` descends, the oldest first."""
+        for round_number in range(len(self._parent_rounds) + 1, model_round + 1):
+            entry = self._fetch_entry(round_number)
+            targets = [change["round"] for change in entry["changes"] if change["type"] == "revert"]
+            if targets:
+                self._replay_rounds(targets[-1])
+            self._add_entry(entry)
+            self._parent_rounds[round_number] = targets[-1] if targets else round_number - 1
+        return list(self._scores)
+
+    def _replay_rounds(self, last_round: int) -> None:
+        """Fetch the entries again, because each site's score of each round would take too much memory."""
+        rounds = []
+        while last_round > 0:
+            rounds.append(last_round)
+            last_round = self._parent_rounds[last_round]
+        self._scores.clear()
+        self._metrics.clear()
+        for round_number in reversed(rounds):
+            self._add_entry(self._fetch_entry(round_number))
+
+    def _add_entry(self, entry: Mapping[str, Any]) -> None:
+        reports: defaultdict[str, _Reports] = defaultdict(dict)
+        for update in entry["updates"]:
+            weight = update.get("evaluation_sample_count") or update.get("reported_sample_count")
+            for name, value in update["base_model_metrics"].items():
+                reports[name][update["member"]] = (weight or update["sample_count"], value)
+        members = set(entry["members"])
+        values = {name: self._metrics[name].add_reports(items, members) for name, items in reports.items()}
+        if metrics := {name: value for name, value in values.items() if value is not None}:
+            self._scores.append(RoundScore(entry["round"], metrics))
 
 
 class MetricTrack:
@@ -78,13 +125,6 @@ def record_initial_rates(scheduler: Any) -> None:
         group.setdefault("initial_lr", float(group["lr"]))
 
 
-def _compute_means(updates: Sequence[Mapping[str, Any]]) -> dict[str, float]:
-    reports: dict[str, list[tuple[int, float]]] = {}
-    for update in updates:
-        weight = update.get("evaluation_sample_count") or update.get("reported_sample_count") or update["sample_count"]
-        for name, value in update["base_model_metrics"].items():
-            reports.setdefault(name, []).append((weight, value))
-    totals = {name: sum(weight for weight, _ in pairs) for name, pairs in reports.items()}
-    return {
-        name: math.fsum(weight / totals[name] * value for weight, value in pairs) for name, pairs in reports.items()
-    }
+def _compute_mean(reports: _Reports) -> float:
+    total_weight = sum(weight for weight, _ in reports.values())
+    return math.fsum(weight / total_weight * value for weight, value in reports.values())

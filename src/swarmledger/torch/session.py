@@ -57,7 +57,7 @@ class StudySession:
         self.task: Task | None = None
         self.model_round = 0
         self._has_study_ended = False
-        self._score_history = ScoreHistory()
+        self._score_history = ScoreHistory(self.fetch_entry)
         self._client = Client(site_directory, dry_run=dry_run, preprocessing_fingerprint=preprocessing_fingerprint)
         self._client.receive_weights = receive_weights
         self._tasks = self._client.iter_tasks()
@@ -104,10 +104,7 @@ class StudySession:
 
     def fetch_scores(self) -> list[RoundScore]:
         """Return the ledger's scores of the models from which the committed one descends."""
-        history = self._score_history
-        while history.last_round < self.model_round:
-            history.add_entry(self.fetch_entry(history.last_round + 1))
-        return history.list_scores()
+        return self._score_history.fetch_scores(self.model_round)
 
     def has_merged_update(self, round_number: int) -> bool:
         """Return whether a committed round has merged an update of this site. Waits through outages."""
