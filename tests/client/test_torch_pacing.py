@@ -59,16 +59,21 @@ def test_compilation_or_suspension_does_not_shorten_later_rounds(first_gaps):
     assert set(missed_rounds + shortened_rounds) <= {0}
 
 
+def test_only_a_repeated_long_preparation_takes_the_whole_round():
+    assert pacing.predict_preparation([1, 450, 1], ROUND_SECONDS) == ROUND_SECONDS / 2
+    assert pacing.predict_preparation([1, 450, 450], ROUND_SECONDS) > ROUND_SECONDS
+
+
 @pytest.mark.parametrize(
-    ("stalled_rounds", "expected_step_counts"), [({2}, [4, 4, 4, 4, 4]), ({2, 3}, [4, 4, 4, 1, 1])]
+    ("stalled_rounds", "expected_scored_rounds"), [({2}, [1, 2, 3, 4, 5]), ({2, 3}, [1, 2, 3]), ({1}, [1, 3, 4, 5])]
 )
-def test_only_a_repeated_long_preparation_takes_the_whole_round(
-    start_fake_peer, serialize_model, monkeypatch, stalled_rounds, expected_step_counts
+def test_slow_evaluation_of_the_local_weights_displaces_no_step(
+    start_fake_peer, serialize_model, monkeypatch, stalled_rounds, expected_scored_rounds
 ):
     def evaluate_model(module):
         if step_counts.get(callback.round) and callback.round in stalled_rounds:
             clock.seconds += 0.75 * peer.seconds_left
-        return {}
+        return {"loss": 1.0}
 
     clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds)
     monkeypatch.setattr(torch_callback, "time", clock)
@@ -81,4 +86,16 @@ def test_only_a_repeated_long_preparation_takes_the_whole_round(
         step_counts[callback.round] += 1
         callback.on_batch_end()
     callback.on_train_end()
-    assert list(step_counts.values()) == expected_step_counts
+    assert list(step_counts.values()) == [4] * 5
+    scored_rounds = [number for number, query in enumerate(peer.queries, 1) if "loss" in query.get("metrics", "")]
+    assert scored_rounds == expected_scored_rounds
+
+
+def test_round_that_leaves_time_for_few_steps_is_logged(start_fake_peer, serialize_model, caplog):
+    peer = start_fake_peer(serialize_model(model := torch.nn.Linear(1, 1)), auto_commit=True, max_rounds=1)
+    peer.max_steps, peer.seconds_left = 50, 0.0
+    callback = torch_callback.SwarmCallback(model, peer.site_directory, sample_count=1)
+    callback.on_train_begin()
+    callback.on_batch_end()
+    callback.on_train_end()
+    assert "submits only 1 of 50 steps" in caplog.text

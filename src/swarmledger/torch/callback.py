@@ -321,6 +321,8 @@ class SwarmCallback:
         self._pacer.has_trained = True
         self._optimizers.check_step()
         round_fraction = self._ranks.broadcast_number(self._pacer.compute_round_fraction(self._session.seconds_left))
+        if round_fraction >= 1 and self._ranks.rank == 0:
+            self._pacer.warn_about_few_steps()
         if round_fraction < 1 and self._privacy is not None:
             with self._stop_on_termination():
                 round_fraction = round_fraction if self._privacy.reserve_next_step() else 1
@@ -357,7 +359,9 @@ class SwarmCallback:
                 self._recover_from_non_finite_update(min(map(str, tensor_names)))
                 return
             self._non_finite_count = 0
-            metrics = self._hooks.compute_metrics()
+            evaluation_start_time = time.monotonic()
+            metrics = self._evaluate_local_weights()
+            start_time += time.monotonic() - evaluation_start_time
             self._local_sync.store_update(self.round, self._optimizers.update_optimizers)
             self._pacer.preparation_seconds.append(time.monotonic() - start_time - self._local_sync.disk_wait_seconds)
             untrained_names = set[str].intersection(*self._shards.run_on_owners(self._gradients.list_untrained_names))
@@ -375,6 +379,17 @@ class SwarmCallback:
             self.guard.release()
         else:
             self._begin_round()
+
+    def _evaluate_local_weights(self) -> dict[str, float]:
+        def plan_evaluation() -> bool:
+            return self._dry_run or self._pacer.plan_evaluation(self._session.seconds_left)
+
+        if not (self._hooks.can_evaluate and self._ranks.run_on_rank_zero(plan_evaluation)):
+            return {}
+        start_time = time.monotonic()
+        metrics = self._hooks.compute_metrics()
+        self._pacer.evaluation_seconds.append(time.monotonic() - start_time)
+        return metrics
 
     def _begin_round(self) -> None:
         is_retry, self._needs_model, loaded_round = self._needs_model, True, self._loaded_round
@@ -416,8 +431,9 @@ class SwarmCallback:
             self._local_sync.adopt_changes()
         self._optimizers.record_revert()
         with self._replica.hold_committed_state():
+            self._pacer.load_seconds = (load_time := time.monotonic()) - start_time
             self.base_model_metrics = self._hooks.compute_metrics()
-            self._pacer.load_seconds = time.monotonic() - start_time
+            self._pacer.base_evaluation_seconds = time.monotonic() - load_time
             if self._hooks.can_evaluate:
                 # It may have fitted the local tensors that it scored.
                 self._local_sync.adopt_changes()

@@ -28,6 +28,10 @@ _MAX_IRREGULAR_ROUND_FRACTION = 0.5
 _PREPARATION_MARGIN = 1.5
 # The time to evaluate and store the local weights varies, so the reserve for it depends on several rounds.
 _PREPARATION_HISTORY_LENGTH = 8
+# The evaluation of the local weights is optional. It may displace this much of the training, or this many seconds.
+_MAX_EVALUATION_ROUND_FRACTION = 0.5
+_NEGLIGIBLE_EVALUATION_SECONDS = 1.0
+_LOW_STEP_FRACTION = 0.1
 
 
 @dataclass
@@ -100,7 +104,10 @@ class RoundPacer:
         self.counts_steps = False
         """Whether the script has ever called `on_batch_end`."""
         self.load_seconds = 0.0
-        """Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones."""
+        """Exporting the local weights costs about as much as loading the merged ones."""
+        self.base_evaluation_seconds = 0.0
+        """The duration of `evaluate_model` for the merged model. `evaluation_seconds` are those for local weights."""
+        self.evaluation_seconds: deque[float] = deque(maxlen=_PREPARATION_HISTORY_LENGTH)
         self.preparation_seconds: deque[float] = deque(maxlen=_PREPARATION_HISTORY_LENGTH)
         self._gaps = GapPredictor()
         self._step_limit: int | None = None
@@ -128,14 +135,51 @@ class RoundPacer:
 
     def compute_round_fraction(self, seconds_left: float) -> float:
         """Return the used fraction of the round's time or steps, whichever is larger. At 1 the update is due."""
-        preparation_seconds = predict_preparation(self.preparation_seconds, self._available_seconds)
-        if seconds_left <= self._gaps.predict_next_gap() + max(self.load_seconds, preparation_seconds):
+        reserved_seconds = self._gaps.predict_next_gap() + self._predict_export()
+        if self._is_evaluation_reserved():
+            reserved_seconds += self._predict_evaluation()
+        if seconds_left <= reserved_seconds:
             return 1.0
         return max(self.step_count / (self._step_limit or math.inf), 1 - seconds_left / self._available_seconds)
 
+    def plan_evaluation(self, seconds_left: float) -> bool:
+        """Call when an update is due. Return whether to evaluate the local weights."""
+        if self._is_evaluation_reserved() or seconds_left > self._predict_export() + self._predict_evaluation():
+            return True
+        logger.warning(
+            "this update has no metrics of the local weights, because evaluate_model would need %.3g of the round's "
+            "%.3g s for training; the merged models are still scored",
+            self._predict_evaluation(),
+            self._available_seconds,
+        )
+        # The estimate must recover from slow evaluations although none runs.
+        self.evaluation_seconds.append(self.base_evaluation_seconds)
+        return False
+
+    def warn_about_few_steps(self) -> None:
+        """Call when the round's time is up."""
+        if self.counts_steps and self.step_count < _LOW_STEP_FRACTION * (self._step_limit or 0):
+            logger.warning(
+                "this site submits only %d of %d steps: %.3g s were left for training, after %.3g s in evaluate_model",
+                self.step_count,
+                self._step_limit,
+                self._available_seconds,
+                self.base_evaluation_seconds,
+            )
+
+    def _predict_export(self) -> float:
+        return max(self.load_seconds, predict_preparation(self.preparation_seconds, self._available_seconds))
+
+    def _predict_evaluation(self) -> float:
+        return max(self.base_evaluation_seconds, predict_preparation(self.evaluation_seconds, self._available_seconds))
+
+    def _is_evaluation_reserved(self) -> bool:
+        max_seconds = max(_NEGLIGIBLE_EVALUATION_SECONDS, _MAX_EVALUATION_ROUND_FRACTION * self._available_seconds)
+        return self._predict_evaluation() <= max_seconds
+
 
 def predict_preparation(durations: Collection[float], round_seconds: float) -> float:
-    """Return the seconds to reserve for evaluating and storing the local weights, given the last rounds' `durations`.
+    """Return the seconds to reserve for evaluating or storing the local weights, given the last rounds' `durations`.
 
     The longest of several may be a single stall, and so is limited like an irregular pause.
     """
