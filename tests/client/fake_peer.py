@@ -73,6 +73,12 @@ class FakePeer:
                 self.state = "finished"
             self.changed.notify_all()
 
+    def become_successor(self, round_number, max_rounds):
+        """Replace the study by one that continues from `round_number`."""
+        self.predecessor = {"study_id": hash_bytes(self.models[0]), "round": round_number}
+        self.models, self.updates, self.scores = [self.models[round_number]], {}, {}
+        self.state, self.max_rounds = "ready", max_rounds
+
     def wait_until(self, predicate):
         with self.changed:
             assert self.changed.wait_for(predicate, timeout=60)

@@ -1089,3 +1089,19 @@ def test_metric_object_of_the_training_is_reset_for_evaluate_model_and_restored(
     create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(model, LOADER)
     assert peer.evaluations[4]["metrics"] == {"a": 100, "b": 100}
     assert [value.sum() for value in model.metrics.compute().values()] == [16, 16]
+
+
+@pytest.mark.parametrize(("round_number", "expected_revert_rounds"), [(1, [0]), (4, [])])
+def test_best_checkpoint_is_not_of_the_predecessor(
+    peer, create_trainer, tmp_path, round_number, expected_revert_rounds
+):
+    revert_rounds = []
+    options = {"on_revert": lambda module, number: revert_rounds.append(number)}
+    for path in (None, tmp_path / "last.ckpt"):
+        saver = ModelCheckpoint(tmp_path, monitor="score", mode="max")
+        trainer = create_trainer([saver], options, max_epochs=1, limit_train_batches=4)
+        trainer.fit(CounterModule(), LOADER, LOADER, ckpt_path=path)
+        if path is None:
+            os.replace(saver.best_model_path, tmp_path / "last.ckpt")
+            peer.become_successor(round_number, max_rounds=2)
+    assert (saver.best_model_score.item(), revert_rounds) == (4 * round_number + 8, expected_revert_rounds)

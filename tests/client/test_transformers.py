@@ -185,6 +185,15 @@ def test_best_model_is_not_of_a_reverted_round(peer, run_trainer, is_restarted):
     assert (trainer.model.weight.item(), trainer.state.best_metric) == (8, -8)
 
 
+def test_best_model_is_not_of_a_round_that_a_successor_has_dropped(peer, run_trainer):
+    run_trainer(**BEST_MODEL)
+    peer.become_successor(1, max_rounds=2)
+    revert_rounds = []
+    trainer = run_trainer({"on_revert": lambda module, number: revert_rounds.append(number)}, resume=True, **BEST_MODEL)
+    assert (list_committed_weights(peer), revert_rounds) == ([4, 8, 12], [0])
+    assert (trainer.model.weight.item(), trainer.state.best_metric) == (12, -12)
+
+
 def test_finite_stream_is_repeated(peer, tmp_path):
     class Stream(torch.utils.data.IterableDataset):
         def __iter__(self):

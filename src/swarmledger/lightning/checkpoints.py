@@ -10,7 +10,7 @@ from typing import Any
 import torch
 
 from swarmledger.torch.callback import SwarmCallback
-from swarmledger.torch.frameworks import FrameworkAdapter, is_reverted, select_best_key
+from swarmledger.torch.frameworks import FOREIGN_ROUND, FrameworkAdapter, is_reverted, select_best_key
 from swarmledger.torch.overrides import override_members
 
 # Lightning's finders continue the training from such a checkpoint, so it must have the local weights.
@@ -59,6 +59,9 @@ class Checkpoints:
         adapter.add_override(override_members(trainer.strategy, lightning_module_state_dict=get_state_dict))
         adapter.add_override(override_members(trainer, save_checkpoint=save_committed_model))
         adapter.share_method(swarm, trainer, "save_checkpoint")
+
+    def mark_foreign_checkpoints(self) -> None:
+        self._checkpoint_rounds = dict.fromkeys(self._checkpoint_rounds, FOREIGN_ROUND)
 
     def discard_best_scores(self, trainer: Any, reverted_ranges: list[range]) -> None:
         """The files of undone rounds stay on the disk, and count as the best only if a revert restores them."""

@@ -86,6 +86,7 @@ class SwarmCallback:
         self.round: int | None = None
         self.model_round = 0
         self.model_hash: str | None = None
+        self.study_id: str | None = None
         self.max_rounds: int | None = None
         self.progress: float | None = None
         self.config: dict[str, Any] = {}
@@ -423,12 +424,8 @@ class SwarmCallback:
             self._optimizers.continuity.release()
         self._set_attributes(plan)
         self._start_training()
-        if study and (plan.follows_revert or self._has_missed_revert(study)):
-            with self._replica.hold_committed_state():
-                self.framework.handle_revert([range(*rounds) for rounds in study["reverted_ranges"]])
-                self._optimizers.reset_state()
-                self._hooks.announce_revert(plan.model_round)
-            self._local_sync.adopt_changes()
+        if study:
+            self._follow_history(plan, study)
         self._optimizers.record_revert()
         with self._replica.hold_committed_state():
             self._pacer.load_seconds = (load_time := time.monotonic()) - start_time
@@ -475,6 +472,25 @@ class SwarmCallback:
                 "this site's privacy budget is spent, so it stops with the model of round %d", self.model_round
             )
             self._stop_training()
+
+    def _follow_history(self, plan: RoundPlan, study: dict[str, Any]) -> None:
+        """Discard the script's state of undone rounds: those of a revert, or those that a successor has dropped."""
+        framework, predecessor, self.study_id = self.framework, study["predecessor"], study["study_id"]
+        reverted_ranges, is_undone = [range(*rounds) for rounds in study["reverted_ranges"]], plan.follows_revert
+        if framework.resumed_study_id not in (None, self.study_id):
+            is_undone |= predecessor is not None and (
+                framework.resumed_study_id != predecessor["study_id"]
+                or (framework.resumed_round or 0) > predecessor["round"]
+            )
+            framework.mark_foreign_checkpoints()
+            framework.handle_revert(reverted_ranges)
+            framework.resumed_study_id, framework.resumed_round = self.study_id, 0
+        if is_undone or self._has_missed_revert(study):
+            with self._replica.hold_committed_state():
+                framework.handle_revert(reverted_ranges)
+                self._optimizers.reset_state()
+                self._hooks.announce_revert(plan.model_round)
+            self._local_sync.adopt_changes()
 
     def _has_missed_revert(self, study: dict[str, Any]) -> bool:
         """A restarted script has the state of its checkpoint, which may be older than the site's last update."""

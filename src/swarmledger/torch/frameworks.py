@@ -22,6 +22,8 @@ logger = logging.getLogger("swarmledger.torch")
 
 NOMINAL_STEP_COUNT = 10_000
 """The length of a schedule in a study whose settings do not determine its number of steps."""
+FOREIGN_ROUND = -1
+"""The recorded round of another study's checkpoint."""
 
 
 class FrameworkAdapter:
@@ -120,7 +122,9 @@ class FrameworkAdapter:
 
 def is_reverted(round_number: int | None, reverted_ranges: Sequence[range]) -> bool:
     """A checkpoint without a round precedes the callback's record, so any revert may have undone it."""
-    return any(round_number is None or round_number in rounds for rounds in reverted_ranges)
+    return round_number == FOREIGN_ROUND or any(
+        round_number is None or round_number in item for item in reverted_ranges
+    )
 
 
 def select_best_key(scores: Mapping[str, float], is_greater_better: bool) -> str | None:

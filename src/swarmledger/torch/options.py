@@ -17,6 +17,10 @@ class FrameworkHooks:
 
     resumed_round: int | None = None
     """The round of the checkpoint from which the Trainer has resumed."""
+    resumed_study_id: str | None = None
+    """The study of that checkpoint. Those of 0.5.0 and earlier have none."""
+    mark_foreign_checkpoints: Callable[[], None] = lambda: None
+    """Precedes `handle_revert` if that is another study, whose checkpoints must then count as undone."""
     handle_revert: Callable[[list[range]], None] = lambda reverted_ranges: None
     has_explicit_steps: bool = False
     """Whether `on_batch_begin` precedes every step, so that no forward pass begins one."""

@@ -17,7 +17,7 @@ except ModuleNotFoundError as error:
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
-from swarmledger.torch.frameworks import FrameworkAdapter, is_reverted, select_best_key
+from swarmledger.torch.frameworks import FOREIGN_ROUND, FrameworkAdapter, is_reverted, select_best_key
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.options import CallbackOptions
 from swarmledger.torch.overrides import override_members, replace_class, skip_repeated_calls, wrap_method
@@ -155,7 +155,8 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
     def _connect_trainer(self, trainer: Any) -> None:
         adapter, swarm = self._adapter, self.swarm
         record = trainer.state.stateful_callbacks.setdefault(_STATE_KEY, {"round": None, "evaluated_rounds": {}})
-        swarm.framework.resumed_round = record["round"]
+        swarm.framework.resumed_round, swarm.framework.resumed_study_id = record["round"], record.get("study_id")
+        swarm.framework.mark_foreign_checkpoints = partial(_mark_foreign_checkpoints, trainer.state)
         swarm.framework.handle_revert = lambda reverted_ranges: _discard_best_score(trainer, reverted_ranges)
         swarm.framework.create_evaluation_scope = partial(hide_evaluation, trainer, self._metric_callbacks)
         # A subclass's `evaluate` may score or save the module itself.
@@ -216,7 +217,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         return self.swarm.model_hash if _get_metric_name(args) in metrics else None
 
     def _record_round(self, state: Any) -> None:
-        state.stateful_callbacks[_STATE_KEY]["round"] = self.swarm.model_round
+        state.stateful_callbacks[_STATE_KEY].update(round=self.swarm.model_round, study_id=self.swarm.study_id)
 
     @contextmanager
     def _end_training_first(self) -> Iterator[None]:
@@ -249,6 +250,11 @@ def _unwrap_scheduler(scheduler: Any) -> Any:
 
 def _get_metric_name(args: Any) -> str | None:
     return None if args.metric_for_best_model is None else "eval_" + args.metric_for_best_model.removeprefix("eval_")
+
+
+def _mark_foreign_checkpoints(state: Any) -> None:
+    steps = {state.best_global_step, *(record["step"] for record in state.log_history)} - {None}
+    state.stateful_callbacks[_STATE_KEY]["evaluated_rounds"] = dict.fromkeys(map(str, steps), FOREIGN_ROUND)
 
 
 def _discard_best_score(trainer: Any, reverted_ranges: list[range]) -> None:
