@@ -1105,3 +1105,42 @@ def test_best_checkpoint_is_not_of_the_predecessor(
             os.replace(saver.best_model_path, tmp_path / "last.ckpt")
             peer.become_successor(round_number, max_rounds=2)
     assert (saver.best_model_score.item(), revert_rounds) == (4 * round_number + 8, expected_revert_rounds)
+
+
+def test_outputs_that_validation_step_collects_omit_the_calls_of_evaluate_model(create_trainer):
+    class Module(CounterModule):
+        def __init__(self):
+            super().__init__()
+            self.history, self.scores = [], []
+            self.reset_outputs()
+
+        def reset_outputs(self):
+            self.outputs, self.tables, self.total, self.count = [], {"loader": []}, torch.zeros(()), 0
+
+        def validation_step(self, batch, batch_index):
+            self.outputs.append(self.weight.item())
+            self.tables["loader"].append(self.weight.item())
+            self.total += self.weight.detach()
+            self.count += 1
+
+        def on_validation_epoch_end(self):
+            self.scores.append((self.outputs, self.tables["loader"], self.total.item(), self.count))
+            self.reset_outputs()
+
+    def evaluate_model(module):
+        module.history.append(module.weight.item())
+        module.validation_step(None, 0)
+        return {"score": module.outputs[-1]}
+
+    trainer = create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1, limit_val_batches=1)
+    trainer.fit(model := Module(), LOADER, LOADER)
+    assert model.scores == [([weight], [weight], weight, 1) for weight in (4, 12, 16)]
+    assert model.history == [0, 4, 4, 8, 8, 12, 12, 16, 16]
+
+
+@pytest.mark.parametrize("validation_loader", [None, LOADER])
+def test_monitor_of_a_name_that_only_evaluate_model_logs_is_refused(create_trainer, validation_loader):
+    options = {"evaluate_model": lambda module: module.log("own_score", module.weight.item(), batch_size=1) or {}}
+    trainer = create_trainer([ModelCheckpoint(monitor="own_score")], options, max_epochs=1)
+    with pytest.raises(SwarmLedgerError, match="monitors 'own_score', which evaluate_model logs"):
+        trainer.fit(CounterModule(), LOADER, validation_loader)

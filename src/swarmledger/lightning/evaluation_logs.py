@@ -9,6 +9,7 @@ from typing import Any
 import torch
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.lightning.validation_state import restore_validation_state
 from swarmledger.text import format_list
 from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.overrides import override_members
@@ -105,6 +106,7 @@ class EvaluationLogs:
 
         with (
             _isolate_metric_objects(module),
+            restore_validation_state(module),
             # `on_train_start` refuses `on_step=True`.
             use_batch_hook_name(module),
             # The Trainer does not refresh its metrics while the results are empty.
@@ -112,6 +114,8 @@ class EvaluationLogs:
             _expose_results(self._epoch_loop.trainer._logger_connector, block_results, check_batch_sizes),
         ):
             yield
+        if not self._epoch_loop.trainer.enable_validation:
+            self._refuse_monitored_names()
 
     @contextmanager
     def remove_validation_metrics(self) -> Iterator[None]:
@@ -121,6 +125,19 @@ class EvaluationLogs:
         for key in [key for key, result in results.items() if result.meta.name in names]:
             del results[key]
         self._logged_names -= names
+        self._refuse_monitored_names()
+
+    def _refuse_monitored_names(self) -> None:
+        """The training's results would average the scores of committed models and of local weights."""
+        trainer = self._epoch_loop.trainer
+        for callback in (*trainer.checkpoint_callbacks, *trainer.early_stopping_callbacks):
+            monitor = getattr(callback, "monitor", None) or ""
+            if self._logged_names & {monitor, monitor.removesuffix("_epoch"), monitor.removesuffix("_step")}:
+                raise SwarmLedgerError(
+                    f"{type(callback).__name__} monitors {monitor!r}, which evaluate_model logs and no validation "
+                    "does. evaluate_model also scores the local weights, so that value describes no saved model; "
+                    "pass a validation loader to fit(), and log the name in its validation"
+                )
 
     def _list_validation_names(self) -> set[str]:
         return {result.meta.name for result in self._epoch_loop.val_loop._results.values()}
