@@ -25,6 +25,12 @@ def create_report(reader: SiteReader, round_number: int | None, min_count: int, 
         for model in reader.command_state.published_models
         if model.name not in scored_names
     )
+    if any(not tensor.is_frozen for tensor in history.genesis.tensor_catalog.local_tensors):
+        notes += (
+            f"The published model {name!r} lacks the study's local tensors. Its scores are comparable only at sites "
+            "that have fitted their own to it."
+            for name in sorted(scored_names)
+        )
     folds = collect_folds(reader, round_number, fold_key, min_count, notes)
     statistics, roc_curves = collect_statistics(reader.command_state.statistics, min_count, notes)
     learning_curves, participation = summarize_rounds(reader, model_round)

@@ -1,4 +1,4 @@
-"""The PyTorch adapter: `SwarmCallback`, `save_model` and `load_model`."""
+"""The PyTorch adapter: `SwarmCallback`, `save_model`, `load_model` and `load_published_model`."""
 
 try:
     import torch  # noqa: F401
@@ -7,5 +7,6 @@ except ModuleNotFoundError as error:
 
 from swarmledger.torch.callback import SwarmCallback
 from swarmledger.torch.model_file import load_model, save_model
+from swarmledger.torch.published_model import load_published_model
 
-__all__ = ["SwarmCallback", "load_model", "save_model"]
+__all__ = ["SwarmCallback", "load_model", "load_published_model", "save_model"]
