@@ -8,6 +8,6 @@
 
 **Fix.** `GroupRecords` writes the keys to the state directory at each `state_dict()`, under a fingerprint of the rates and of the first element of each state tensor, and restores them after a load. A step count alone would not identify a checkpoint, because it restarts at a revert. An optimizer without state has no revert key until its load or first step. The Lightning callback extends the limits in both hooks. Adding the keys to every new optimizer was rejected: earlier checkpoints would no longer load.
 
-**Cost.** One small synchronous write per checkpoint, in a process that has imported `torch.distributed.checkpoint`. A site without a writable state directory gets a warning and the former behavior, except that Lightning's rates are right.
+**Cost.** One small synchronous write per checkpoint, in a process that has imported `torch.distributed.checkpoint`. A site without a writable state directory keeps the former behavior, except that Lightning's rates are right.
 
 **Test.** `test_restart_in_every_round_changes_no_rate_or_optimizer_state`

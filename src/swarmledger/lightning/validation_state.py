@@ -9,11 +9,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import wraps
 from numbers import Number
+from types import MethodType
 from typing import Any
 
 import torch
 
-from swarmledger.torch.overrides import override_members
+from swarmledger.torch.overrides import override_attribute
 
 _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _CONTAINER_TYPES = (list, deque, set, dict)
@@ -51,19 +52,23 @@ def restore_validation_state(module: Any) -> Iterator[None]:
 
     Other attributes keep what the block writes, such as a history of scores. The callback's guard covers the buffers.
     """
-    validation_step = type(module).validation_step
+    validation_step = module.validation_step
     snapshots, changed_names = _take_snapshots(module), set[str]()
 
     @wraps(validation_step)
     def watch_step(instance: Any, *arguments: Any, **options: Any) -> Any:
+        if instance is not module:
+            # A copy of the module has copied this method.
+            return type(instance).validation_step(instance, *arguments, **options)
         # An attribute that has changed once is not read again, because it may grow with each batch.
         versions = {name: _describe_version(vars(instance).get(name)) for name in snapshots.keys() - changed_names}
-        result = validation_step(instance, *arguments, **options)
+        result = validation_step(*arguments, **options)
         changed_names.update(name for name in versions if _describe_version(vars(instance).get(name)) != versions[name])
         return result
 
     try:
-        with override_members(module, validation_step=watch_step):
+        # Another class would make `torch.compile` recompile the module.
+        with override_attribute(module, "validation_step", MethodType(watch_step, module)):
             yield
     finally:
         for name in changed_names:
