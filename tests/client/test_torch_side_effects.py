@@ -109,6 +109,8 @@ def test_evaluation_keeps_the_random_states_of_numpy_and_python(start_study):
 
 
 def test_restarted_trainer_handles_a_revert_until_its_next_update_is_merged(start_study):
+    # The callback then records the checkpoints, several of which have equal values.
+    pytest.importorskip("torch.distributed.checkpoint")
     peer, checkpoints = start_study(nn.Linear(1, 1), max_rounds=None), []
 
     def restart_trainer(checkpoint_index=-1):

@@ -19,9 +19,9 @@ from torch.optim import Optimizer
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import SECRET_MODE, write_file
 from swarmledger.torch.dtensors import get_local_tensor
-from swarmledger.torch.optimization import get_rates
-from swarmledger.torch.parameter_groups import KEY_PREFIX, LOADED_RATE_KEY, SCHEDULED_KEY, Group
+from swarmledger.torch.parameter_groups import KEY_PREFIX, LOADED_RATE_KEY, REVERT_KEY, SCHEDULED_KEY, Group
 from swarmledger.torch.shards import ShardGroup
+from swarmledger.torch.state import is_dense_tensor
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -35,7 +35,8 @@ class GroupRecords:
     """Construction is collective. Only rank 0 reads `path`, and writes it unless `is_read_only`."""
 
     def __init__(self, path: Path | None, shards: ShardGroup, is_read_only: bool) -> None:
-        self._path = None if is_read_only or shards.ranks.rank else path
+        is_writer = path is not None and not (is_read_only or shards.ranks.rank) and os.access(path.parent, os.W_OK)
+        self._path = path if is_writer else None
         self._shards = shards
         self._records = shards.ranks.run_on_rank_zero(lambda: _read_records(path))
 
@@ -44,16 +45,18 @@ class GroupRecords:
         if self._path is None or "torch.distributed.checkpoint" not in sys.modules:
             return
         groups = [_select_keys(group) for group in optimizer.param_groups]
-        if not any(key.startswith(KEY_PREFIX) for group in groups for key in group):
-            return
-        if self._records.get(fingerprint := _compute_fingerprint(optimizer)) == groups:
+        earlier_groups = self._records.get(fingerprint := _compute_fingerprint(optimizer), [])
+        # Of two checkpoints with one fingerprint, the earlier must not pass for one that follows a revert.
+        for group, earlier_group in zip(groups, earlier_groups, strict=False):
+            if REVERT_KEY in group:
+                group[REVERT_KEY] = min(group[REVERT_KEY], earlier_group.get(REVERT_KEY, 0))
+        if groups == earlier_groups:
             return
         self._records = dict([*self._records.items(), (fingerprint, groups)][-_MAX_RECORD_COUNT:])
         try:
             write_file(self._path, json.dumps(self._records).encode(), SECRET_MODE, overwrite=True)
         except (OSError, SwarmLedgerError) as error:
             logger.warning("a distributed checkpoint of this optimizer may not resume exactly: %s", error)
-            self._path = self._path if os.access(self._path.parent, os.W_OK) else None
 
     def restore_groups(self, optimizer: Optimizer) -> None:
         """Call after a load. It is collective for a sharded module, whose fingerprint only rank 0 can compute."""
@@ -79,13 +82,17 @@ def _read_records(path: Path | None) -> Records:
 
 
 def _select_keys(group: Mapping[str, Any]) -> Group:
-    keys = {key: value for key, value in group.items() if key.startswith(KEY_PREFIX)}
-    return keys | ({"initial_lr": float(group["initial_lr"])} if "initial_lr" in group else {})
+    keys = {key: value for key, value in group.items() if str(key).startswith(KEY_PREFIX) and key != LOADED_RATE_KEY}
+    return keys | ({"initial_lr": float(group["initial_lr"])} if group.get("initial_lr") is not None else {})
 
 
 def _compute_fingerprint(optimizer: Optimizer) -> str:
     """Hash the rates and the first element of each state tensor, which rank 0 holds with any number of ranks."""
     states = [state for state in optimizer.state.values() if isinstance(state, dict)]
     tensors = [get_local_tensor(value) for state in states for value in state.values() if torch.is_tensor(value)]
-    samples = [repr(value[(0,) * value.ndim].item()) for value in tensors if value.numel() and not value.is_sparse]
-    return hashlib.sha256(repr((get_rates(optimizer), sorted(samples))).encode()).hexdigest()
+    # A quantized subclass may support no indexing.
+    tensors = [value for value in tensors if type(value) is torch.Tensor and is_dense_tensor(value) and value.numel()]
+    samples = [repr(value[(0,) * value.ndim].item()) for value in tensors]
+    # Adafactor has no rate.
+    rates = [float(group.get("lr") or 0) for group in optimizer.param_groups]
+    return hashlib.sha256(repr((rates, sorted(samples))).encode()).hexdigest()

@@ -21,11 +21,9 @@ from swarmledger.torch.optimization import (
     reset_optimizer_state,
     unwrap_optimizers,
 )
+from swarmledger.torch.parameter_groups import REVERT_KEY
 
 logger = logging.getLogger("swarmledger.torch")
-
-# The last revert that an optimizer's state follows. As a key of each parameter group, it is in each checkpoint.
-_REVERT_KEY = "swarmledger_revert_round"
 
 
 class OptimizerSet:
@@ -120,7 +118,7 @@ class OptimizerSet:
         for optimizer in self._untrained_optimizers if self.revert_round else ():
             # A distributed checkpoint from before the revert would not load into groups with this key.
             for group in optimizer.param_groups:
-                group.pop(_REVERT_KEY, None)
+                group.pop(REVERT_KEY, None)
             self._load_hooks.callback(self._mark_groups, optimizer)
 
     def stop_watching_checkpoints(self) -> None:
@@ -159,12 +157,12 @@ class OptimizerSet:
 
     def _mark_groups(self, optimizer: Optimizer) -> None:
         for group in getattr(optimizer, "param_groups", []):
-            group[_REVERT_KEY] = self.revert_round
+            group[REVERT_KEY] = self.revert_round
 
     def _is_outdated(self, optimizer: Optimizer) -> bool:
         """Return whether it has state that is not known to follow the revert."""
         return _has_trained_state(optimizer) and all(
-            group.get(_REVERT_KEY, 0) < self.revert_round for group in optimizer.param_groups
+            group.get(REVERT_KEY, 0) < self.revert_round for group in optimizer.param_groups
         )
 
 

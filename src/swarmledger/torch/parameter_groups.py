@@ -1,4 +1,4 @@
-"""What a schedule records in an optimizer's parameter groups, and so in each of its checkpoints."""
+"""What the callback records in an optimizer's parameter groups, and so in each of its checkpoints."""
 
 import logging
 from collections.abc import Mapping, Sequence
@@ -7,6 +7,8 @@ from typing import Any
 logger = logging.getLogger("swarmledger.torch")
 
 KEY_PREFIX = "swarmledger_"
+# The last revert that an optimizer's state follows.
+REVERT_KEY = "swarmledger_revert_round"
 # The position, rate and index with which a parameter group was added. As a key of the group, it is in each checkpoint.
 ORIGIN_KEY = "swarmledger_origin"
 # For a rate that the script has set: the number of scores before it, the last of them, and the group's former origin.
