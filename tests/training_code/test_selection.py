@@ -111,6 +111,37 @@ def test_pattern_that_cannot_be_evaluated_is_an_error(tmp_path, pattern):
         select_files(tmp_path, None)
 
 
+@pytest.mark.parametrize("name", ["repository/.gitignore", "repository/.git/info/exclude", ".config/git/ignore"])
+def test_malformed_pattern_outside_the_directory_is_an_error(tmp_path, monkeypatch, name):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    create_repository(tmp_path / "repository", {"src/train.py": ""})
+    write_tree(tmp_path, {name: "data\\\n", "repository/src/data/patients.csv": ""})
+    with pytest.raises(SwarmLedgerError, match=f"{name}: line 1 is malformed"):
+        select_files(tmp_path / "repository/src", None)
+
+
+@pytest.mark.parametrize(
+    "variables",
+    [
+        {"XDG_CONFIG_HOME": ""},
+        {"XDG_CONFIG_HOME": "", "PATH": "/missing"},
+        {"XDG_CONFIG_HOME": "/missing", "GIT_CONFIG_PARAMETERS": "'core.excludesFile=~/.config/git/ignore'"},
+    ],
+)
+def test_global_excludes_file_is_that_of_git(tmp_path, monkeypatch, variables):
+    write_tree(tmp_path, {".config/git/ignore": "*.csv", "code/train.py": "", "code/patients.csv": ""})
+    for name, value in (variables | {"HOME": str(tmp_path)}).items():
+        monkeypatch.setenv(name, value)
+    assert list(select_files(tmp_path / "code", None).files) == ["train.py"]
+
+
+def test_installed_files_may_have_a_malformed_pattern(tmp_path):
+    run_command("init", tmp_path / "site", "--name", "a", "--outbound-only")
+    write_tree(tmp_path / "code", {".gitignore": "// data\n*.csv\n", "patients.csv": "", "extra.py": ""})
+    files = read_installed_files(tmp_path / "code", Site(tmp_path / "site"), [".gitignore"])
+    assert files.keys() == {".gitignore", "extra.py"}
+
+
 @pytest.mark.parametrize("seed", [0, 1, 2, 3, 15])
 def test_random_pattern_matches_as_in_git(tmp_path, seed):
     generator, names = random.Random(seed), ["a", "7", "B", "-", "]", "[", "é", " ", "!", "a7", "7/b", "a/7/B"]

@@ -1,16 +1,18 @@
 """Which paths Git ignores. Git itself decides in a repository, and Dulwich's patterns decide outside one."""
 
 import codecs
+import contextlib
 import io
 import os
 import re
+import shutil
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from dulwich.config import StackedConfig
-from dulwich.ignore import Pattern, default_user_ignore_filter_path, read_ignore_patterns
+from dulwich.ignore import Pattern, read_ignore_patterns
 from dulwich.wildmatch import MalformedPattern
 
 from swarmledger.errors import SwarmLedgerError
@@ -35,11 +37,16 @@ class IgnoreRules(NamedTuple):
     ignore_files: tuple[_IgnoreFile, ...] = ()
     """Those outside any repository, by increasing precedence."""
     repository_paths: tuple[Path, ...] = ()
+    is_strict: bool = True
+    """Whether a malformed pattern is an error. Git skips it, and so includes the files that it was meant for."""
 
     def enter_directory(self, path: Path) -> "IgnoreRules":
-        """Return the rules for the entries of `path`. This also refuses a malformed pattern, which Git skips."""
-        ignore_file = _IgnoreFile(path, _read_patterns(path / ".gitignore"))
+        """Return the rules for the entries of `path`."""
+        ignore_file = _IgnoreFile(path, _read_patterns(path / ".gitignore", self.is_strict))
         if is_repository(path):
+            exclude_name = _run_git(path, ["rev-parse", "--git-path", "info/exclude"]).removesuffix(b"\n")
+            for exclude_path in (path / os.fsdecode(exclude_name), _find_excludes_file(path)):
+                _read_patterns(exclude_path, self.is_strict)
             return self._replace(repository_paths=(*self.repository_paths, path))
         return self if self.repository_paths else self._replace(ignore_files=(*self.ignore_files, ignore_file))
 
@@ -49,7 +56,7 @@ class IgnoreRules(NamedTuple):
         for repository_path in self.repository_paths:
             # The prefix keeps Git from parsing a leading colon as pathspec magic.
             names = b"".join(b"./" + os.fsencode(path.relative_to(repository_path)) + b"\0" for path in paths)
-            ignored_paths.update(_run_git(repository_path, ["check-ignore", "--no-index", "--stdin"], names))
+            ignored_paths.update(_list_git_paths(repository_path, ["check-ignore", "--no-index", "--stdin"], names))
         return ignored_paths
 
     def _match_ignore_files(self, path: Path) -> bool:
@@ -72,38 +79,58 @@ def find_repository(path: Path) -> Path | None:
     return next(filter(is_repository, [path, *path.parents]), None)
 
 
-def read_global_rules(base_directory: Path) -> IgnoreRules:
+def read_global_rules(base_directory: Path, is_strict: bool) -> IgnoreRules:
     """Return the user's `core.excludesFile`, for a `base_directory` that is in no repository."""
-    try:
-        path = Path(os.path.expanduser(default_user_ignore_filter_path(StackedConfig.default())))
-    except ValueError as error:
-        raise SwarmLedgerError(f"cannot read core.excludesFile from Git's configuration: {error}") from error
-    return IgnoreRules((_IgnoreFile(base_directory, _read_patterns(base_directory / path)),))
+    patterns = _read_patterns(_find_excludes_file(base_directory), is_strict)
+    return IgnoreRules((_IgnoreFile(base_directory, patterns),), is_strict=is_strict)
 
 
 def list_tracked_paths(repository_path: Path) -> list[Path]:
-    return _run_git(repository_path, ["ls-files", "--cached"])
+    return _list_git_paths(repository_path, ["ls-files", "--cached"])
 
 
-def _read_patterns(path: Path) -> list[Pattern]:
+def _find_excludes_file(directory: Path) -> Path:
+    """Return `core.excludesFile` for `directory`. Dulwich reads fewer sources, so it only replaces a missing Git."""
+    name = os.fsencode(Path(os.environ.get("XDG_CONFIG_HOME") or "~/.config", "git/ignore"))
+    if shutil.which("git"):
+        output = _run_git(directory, ["config", "--null", "--path", "--get", "core.excludesFile"])
+        name = output.removesuffix(b"\0") if output else name
+    else:
+        try:
+            with contextlib.suppress(KeyError):
+                name = StackedConfig.default().get((b"core",), b"excludesFile")
+        except ValueError as error:
+            raise SwarmLedgerError(f"cannot read core.excludesFile from Git's configuration: {error}") from error
+    return directory / os.path.expanduser(os.fsdecode(name))
+
+
+def _read_patterns(path: Path, is_strict: bool) -> list[Pattern]:
     content = path.read_bytes().removeprefix(codecs.BOM_UTF8) if os.path.isfile(path) else b""
     patterns = list[Pattern]()
     for line_number, line in enumerate(io.BytesIO(content), 1):
-        if b"\0" in line:
+        if b"\0" in line and is_strict:
             raise SwarmLedgerError(f"{path}: line {line_number} is no text; save the file as UTF-8")
         try:
             if not line.startswith(b"#") and (match := _AMBIGUOUS_LINE_PATTERN.search(line)):
                 raise MalformedPattern(f"{os.fsdecode(match[0])!r} is ambiguous")
             patterns += map(Pattern, read_ignore_patterns(io.BytesIO(line)))
         except MalformedPattern as error:
-            raise SwarmLedgerError(f"{path}: line {line_number} is malformed ({error}); correct or remove it") from None
+            if is_strict:
+                raise SwarmLedgerError(
+                    f"{path}: line {line_number} is malformed ({error}); correct or remove it"
+                ) from None
     return patterns
 
 
-def _run_git(repository_path: Path, arguments: list[str], input_bytes: bytes = b"") -> list[Path]:
-    """Return the paths that Git lists. A warning is an error, because Git only warns of an unreadable ignore file."""
+def _list_git_paths(repository_path: Path, arguments: list[str], input_bytes: bytes = b"") -> list[Path]:
+    output = _run_git(repository_path, [*arguments, "-z"], input_bytes)
+    return [repository_path / os.fsdecode(name) for name in output.split(b"\0")[:-1]]
+
+
+def _run_git(repository_path: Path, arguments: list[str], input_bytes: bytes = b"") -> bytes:
+    """Return Git's output. A warning is an error, because Git only warns of an unreadable ignore file."""
     environment = {name: text for name, text in os.environ.items() if not name.startswith(_OMITTED_VARIABLE_PREFIXES)}
-    command = ["git", "-c", "core.fsmonitor=", *arguments, "-z"]
+    command = ["git", "-c", "core.fsmonitor=", *arguments]
     try:
         result = subprocess.run(command, cwd=repository_path, env=environment, input=input_bytes, capture_output=True)
     except OSError as error:
@@ -111,8 +138,8 @@ def _run_git(repository_path: Path, arguments: list[str], input_bytes: bytes = b
             f"{repository_path} is a Git repository, and `git` cannot be executed ({error.strerror}); install Git, or "
             "copy the code out of the repository"
         ) from error
-    # `check-ignore` exits with code 1 if no path is ignored.
+    # `check-ignore` exits with code 1 if no path is ignored, and `config` if the setting is absent.
     if result.stderr or result.returncode not in (0, 1):
         cause = " ".join(os.fsdecode(result.stderr).split()) or f"exit code {result.returncode}"
         raise SwarmLedgerError(f"cannot determine which files Git ignores in {repository_path}: {cause}")
-    return [repository_path / os.fsdecode(name) for name in result.stdout.split(b"\0")[:-1]]
+    return result.stdout

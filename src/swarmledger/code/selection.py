@@ -52,7 +52,7 @@ class Selection(NamedTuple):
 class _DirectoryScan:
     """The paths below `root`, which is a resolved path."""
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, is_strict: bool) -> None:
         self.root = root
         self.statuses: dict[Path, os.stat_result] = {}
         """Those of the files that no rule excludes. The scan ends once they exceed MAX_FILE_COUNT."""
@@ -60,11 +60,14 @@ class _DirectoryScan:
         self.ignored_paths: set[Path] = set()
         self.tracked_paths: set[Path] = set()
         repository_path = find_repository(root)
-        rules = IgnoreRules(repository_paths=(repository_path,) if repository_path and repository_path != root else ())
+        rules = IgnoreRules(is_strict=is_strict)
+        for parent in reversed(root.parents):
+            if repository_path and parent.is_relative_to(repository_path):
+                rules = rules.enter_directory(parent)
         self.is_root_ignored = bool(rules.find_ignored_paths([root]))
         """If so, the scan treats `root` as a directory outside the repository."""
         if repository_path is None or self.is_root_ignored:
-            rules = read_global_rules(root)
+            rules = read_global_rules(root, is_strict)
         elif repository_path != root:
             self._add_tracked_paths(repository_path)
         self._scan_directory(root, rules)
@@ -111,7 +114,7 @@ class _DirectoryScan:
 
 def select_files(code_directory: Path, site: Site | None) -> Selection:
     """Read the files that Git does not ignore. `site` is the one whose tokens and key the content must not have."""
-    scan = _scan_code_directory(code_directory)
+    scan = _scan_code_directory(code_directory, is_strict=True)
     if scan.is_root_ignored:
         raise SwarmLedgerError(
             f"the repository {find_repository(scan.root)} ignores all of {code_directory}, so its patterns do not "
@@ -127,19 +130,19 @@ def select_files(code_directory: Path, site: Site | None) -> Selection:
 
 def read_installed_files(code_directory: Path, site: Site, expected_paths: Iterable[str]) -> dict[str, CodeFile]:
     """Read a copy of shipped code. This site's ignore rules exclude none of the archive's `expected_paths`."""
-    scan = _scan_code_directory(code_directory)
+    scan = _scan_code_directory(code_directory, is_strict=False)
     paths = {path: scan.root / path for path in expected_paths}
     files = {name: _read_file(path, path.stat()) for name, path in paths.items() if path.is_file()}
     return _read_selection(scan, site).files | files
 
 
-def _scan_code_directory(code_directory: Path) -> _DirectoryScan:
+def _scan_code_directory(code_directory: Path, *, is_strict: bool) -> _DirectoryScan:
     root = Path(os.path.realpath(code_directory))
     if not root.is_dir():
         raise SwarmLedgerError(f"the code's directory {code_directory} does not exist")
     if _is_site_directory(root):
         raise SwarmLedgerError(f"{code_directory} is a site directory; keep the code in a directory of its own")
-    return _DirectoryScan(root)
+    return _DirectoryScan(root, is_strict)
 
 
 def _read_selection(scan: _DirectoryScan, site: Site | None) -> Selection:
