@@ -9,6 +9,7 @@ import urllib.request
 import psutil
 import pytest
 
+from swarmledger.cli import code as code_commands
 from swarmledger.client.http import HttpStatusError
 from swarmledger.code.approvals import ApprovalStore
 from swarmledger.site.directory import Site
@@ -189,3 +190,39 @@ def test_restore_undoes_no_change_of_the_read_token(create_cluster, tmp_path):
     peer.start()
     wait_until(peer.get_status, "the restored peer")
     assert request_status_code(peer, previous_token) == 401
+
+
+def test_revocation_requests_the_stop_before_it_contacts_the_peer(
+    create_cluster, create_agent, code_directory, monkeypatch
+):
+    peer = create_cluster(1, close_early=True)[0]
+    propose_code(peer, code_directory)
+    (agent := create_agent(peer)).start().wait_for_run(1)
+    code_hash = peer.get_status()["code"]["hash"]
+    agent.kill()
+    peer.kill()
+
+    def simulate_hung_peer(_):
+        agent.wait_for_no_run()
+        return {}
+
+    monkeypatch.setattr(code_commands, "_notify_peer", simulate_hung_peer)
+    code_commands.revoke_code.callback(peer.path, code_hash, as_json=True)
+    assert not agent.list_live_runs()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="code without an approval is not suspended")
+def test_restore_undoes_no_revocation_of_unapproved_code(create_cluster, code_directory, tmp_path):
+    peer = create_cluster(1, close_early=True)[0]
+    propose_code(peer, code_directory)
+    code_hash = set_command(peer, "python", "train.py", "manual")
+    peer.kill()
+    shutil.copytree(peer.path, tmp_path / "backup", ignore=shutil.ignore_patterns("handover"))
+    run_command("code", "revoke", peer.path, "--hash", code_hash)
+    shutil.rmtree(peer.path)
+    shutil.copytree(tmp_path / "backup", peer.path)
+    run_command("confirm-disk", peer.path)
+    peer.start()
+    peer.wait_for_state("ready")
+    with pytest.raises(HttpStatusError, match="is suspended"):
+        submit_update(peer)

@@ -95,6 +95,9 @@ def test_restore_suspends_the_permissions_until_they_are_confirmed(site, tmp_pat
         store.revoke_code(CODE, "study")
         tokens.revoke_token(site, "old")
     if method == "overwrite_changed_files":
+        # Without the markers, only the stamp shows the restore.
+        for path in site.path.glob("*/*.revoked"):
+            path.unlink()
         for path in filter(Path.is_file, backup_path.rglob("*")):
             target_path = site.path / path.relative_to(backup_path)
             if not target_path.exists() or target_path.read_bytes() != path.read_bytes():
@@ -118,3 +121,22 @@ def test_restore_suspends_the_permissions_until_they_are_confirmed(site, tmp_pat
     assert (read_approval(site), read_approval(site, trusted_code)) == ("approved", "suspended")
     assert "valid again" in run_command("confirm-permissions", site.path, "--yes").stdout
     assert (read_approval(site, trusted_code), list_valid_tokens(site)) == ("trusted", ["new", "old"])
+
+
+@pytest.mark.parametrize("has_stamp", [False, True])
+def test_copy_over_the_site_undoes_no_revocation(site, tmp_path, has_stamp):
+    (store := ApprovalStore(site)).approve_code(CODE, None, "study")
+    tokens.create_token(site, "old", tmp_path / "old.token")
+    shutil.copytree(site.path, backup_path := tmp_path / "backup")
+    if not has_stamp:
+        (backup_path / "permissions.json").unlink()
+    store.revoke_code(CODE, "study")
+    tokens.revoke_token(site, "old")
+    shutil.copytree(backup_path, site.path, dirs_exist_ok=True)
+    check_restored_permissions(site, is_restored=False, is_data_copy=True)
+    assert (read_approval(site), list_valid_tokens(site)) == ("revoked", [])
+    listing = run_json_command("confirm-permissions", site.path, "--yes")
+    assert (listing["code"], listing["tokens"]) == ([], [])
+    assert (read_approval(site), list_valid_tokens(site)) == ("revoked", [])
+    store.approve_code(CODE, None, "study")
+    assert read_approval(site) == "approved"

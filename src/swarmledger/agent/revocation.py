@@ -13,14 +13,18 @@ _STOP_TIMEOUT_SECONDS = 4 * KILL_TIMEOUT_SECONDS
 _POLL_SECONDS = 0.1
 
 
-def stop_revoked_runs(root: Site, code_hash: str) -> None:
-    """Return once no run of `code_hash` is alive in any study of the site."""
+def stop_revoked_runs(root: Site, code_hash: str) -> list[Run]:
+    """Request the stop of the runs of `code_hash` in every study of the site, and return them."""
     work_path = (root.path / read_config(root.path, None).work_directory).resolve()
     runs = []
     for run in filter(None, (find_newest_run(path.parent) for path in work_path.glob("*/runs"))):
         if (specification := run.read_specification()) and specification.code["hash"] == code_hash:
             run.request_stop(REVOCATION_REASON)
             runs.append(run)
+    return runs
+
+
+def wait_for_stopped_runs(runs: list[Run]) -> None:
     deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
     while runs := list(filter(_may_be_alive, runs)):
         if time.monotonic() > deadline:

@@ -13,7 +13,7 @@ import click
 import msgspec
 
 from swarmledger.agent.permission import CURRENT_STATES
-from swarmledger.agent.revocation import stop_revoked_runs
+from swarmledger.agent.revocation import stop_revoked_runs, wait_for_stopped_runs
 from swarmledger.cli.options import DIRECTORY, json_option
 from swarmledger.cli.output import print_fields, print_json, print_line, print_result, print_table
 from swarmledger.cli.proposal_output import print_proposal
@@ -171,10 +171,12 @@ def revoke_code(study_directory: Path, hash_prefix: str | None, as_json: bool) -
             study.approvals.revoke_hash(code_hash)
         else:
             study.approvals.revoke_code(code, study.name)
+        # A hung peer must not delay the stop.
+        runs = stop_revoked_runs(Site(study.site.root_path), code_hash)
         versions = _notify_peer(study)
         if code_hash in versions and versions[code_hash]["approval"] != "revoked":
             raise SwarmLedgerError(f"the running peer does not read the decisions in {study.site.root_path.absolute()}")
-        stop_revoked_runs(Site(study.site.root_path), code_hash)
+        wait_for_stopped_runs(runs)
     except (SwarmLedgerError, OSError) as error:
         raise SwarmLedgerError(f"the code {code_hash} may still run: {error}") from error
     result = {"hash": code_hash, "approval": "revoked", "is_approved": False}

@@ -23,10 +23,11 @@ def confirm_permissions_command(site_directory: Path, is_confirmed: bool, as_jso
     Repeat each revocation since the backup, and then pass --yes. The peer may be running or stopped.
     """
     root = Site(Site(site_directory).require_root_path())
+    store = ApprovalStore(root)
     codes = [
         {"hash": compute_code_hash(item.code).hex(), "study": item.study_name, "command": shlex.join(item.code.command)}
-        for item in ApprovalStore(root).list_decisions()
-        if item.is_approved and permissions.is_suspended(root.path, item.suspension_id)
+        for item in store.list_decisions()
+        if store.read_approval(item.code, b"", "")[0] == "suspended"
     ]
     records = [item for item in tokens.list_tokens(root).values() if tokens.is_suspended(root.path, item)]
     has_suspension = permissions.read_suspension_id(root.path) is not None

@@ -83,10 +83,10 @@ class ApprovalStore:
 
     def revoke_code(self, code: StudyCode, study_name: str) -> None:
         self._write_decision(code, study_name, is_approved=False)
-        permissions.record_revocation(self._root_path)
+        self.revoke_hash(compute_code_hash(code).hex())
 
     def revoke_hash(self, code_hash: str) -> None:
-        """Revoke code of which this site knows only the hash."""
+        """Write a marker, which needs only the hash, and which an earlier backup's files do not overwrite."""
         self._write_file(self._get_revocation_path(code_hash), b"")
         permissions.record_revocation(self._root_path)
 
@@ -141,9 +141,10 @@ class ApprovalStore:
     def _read_decided_approval(self, code: StudyCode) -> Approval | None:
         if self._directory.is_symlink() and not self._directory.exists():
             raise SwarmLedgerError(f"{self._directory} is a link to a missing directory")
+        decision = self._read_decision(self._get_decision_path(code))
         if self._get_revocation_path(compute_code_hash(code).hex()).exists():
             return "revoked"
-        if (decision := self._read_decision(self._get_decision_path(code))) is None:
+        if decision is None:
             return None
         if not decision.is_approved:
             return "revoked"

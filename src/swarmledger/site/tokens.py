@@ -21,6 +21,8 @@ from swarmledger.site.directory import TOKENS_NAME, Site
 
 TOKEN_PATTERN = re.compile(rb"trainer-[0-9a-f]{64}")
 _ID_LENGTH = 16
+# The marker of a revocation, which stays if an earlier backup is copied over the site.
+_MARKER_SUFFIX = ".revoked"
 
 
 class TokenRecord(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -55,6 +57,8 @@ def get_record_path(root_path: Path, token: bytes) -> Path | None:
 
 def read_record(path: Path) -> TokenRecord | None:
     """Return None for a revoked token. A corrupt record authorizes nothing either."""
+    if path.with_suffix(_MARKER_SUFFIX).exists():
+        return None
     try:
         return msgspec.json.decode(path.read_bytes(), type=TokenRecord)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
@@ -95,6 +99,7 @@ def revoke_token(site: Site, selector: str) -> TokenRecord:
         )
     delete_record(paths[0])
     try:
+        write_file(paths[0].with_suffix(_MARKER_SUFFIX), b"", overwrite=True)
         permissions.record_revocation(site.root_path)
     except SwarmLedgerError as error:
         raise SwarmLedgerError(f"the token is revoked, but a restore could undo that undetected: {error}") from error
