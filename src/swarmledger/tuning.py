@@ -299,6 +299,10 @@ MIN_COMMAND_TIMEOUT_SECONDS = 20.0
 MAX_MISSED_COMMIT_COUNT = 2
 MAX_BATCH_COMMAND_COUNT = 64
 MAX_DECISION_COMMAND_BYTES = MIB
+# The leader's heartbeats wait behind its copies of a decision. These bytes take 0.4 s at 20 Mbit/s.
+MAX_DECISION_BROADCAST_BYTES = MIB
+# A large study's decision still has room for an approval or a score of every member.
+MIN_DECISION_BYTES_PER_MEMBER = 512
 # Bounds the size of an entry, which repeats its round's decisions. See `replica/command_limits.py`.
 MAX_ROUND_COMMAND_BYTES = 8 * MIB
 # No entry repeats the decisions after the finish, so only memory limits them and their certificates.

@@ -25,6 +25,7 @@ from swarmledger.peer.consortium_view import ConsortiumView
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.messages import CommandBatch
 from swarmledger.replica.command_limits import is_data_operation
+from swarmledger.replica.command_queue import compute_decision_bytes
 from swarmledger.replica.replica import Replica
 from swarmledger.transport.rpc import Rpc
 
@@ -203,7 +204,7 @@ class CommandSubmitter:
                 break
             batch[request] = command
             byte_count += len(encode_value(command))
-            if len(batch) == tuning.MAX_BATCH_COMMAND_COUNT or byte_count >= tuning.MAX_DECISION_COMMAND_BYTES:
+            if len(batch) == tuning.MAX_BATCH_COMMAND_COUNT or byte_count >= compute_decision_bytes(len(state.members)):
                 break
             state = apply_decision(state, Decision(*state.position, state.head_hash, commands=(command,)))
         return batch or blocked_batch

@@ -31,6 +31,7 @@ from swarmledger.protocol.requests import (
     RoundReportRequest,
 )
 from swarmledger.replica.actions import Call, FetchCheckpoint, FindFork, Send, ValidateRecords, ValidateValue, Write
+from swarmledger.replica.directives import omit_decisions
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import RETRY_SECONDS, TRANSIENT_ERRORS
@@ -112,7 +113,10 @@ class Driver:
             case RoundReportRequest():
                 return replica.voter.create_report()
             case AcceptedValueRequest():
-                return AcceptedValue(replica.voter.state.accepted_entry, replica.voter.state.accepted_decision)
+                if (entry := replica.voter.state.accepted_entry) is None:
+                    return AcceptedValue(None, replica.voter.state.accepted_decision)
+                entry, omitted_hash = omit_decisions(entry, len(entry.decisions), request.head_hash)
+                return AcceptedValue(entry, replica.voter.state.accepted_decision, omitted_hash)
             case LatestRoundRequest():
                 poll = replica.latest_round.request_poll()
                 self._stepper.wake()
@@ -161,7 +165,12 @@ class Driver:
                 entries, decisions = entries[: index + 1], ()
                 break
         is_complete = not entries or entries[-1].entry.round == last_round
-        return EntriesReply(Segment(tuple(entries), decisions if is_complete else ()), fork.evidence if fork else None)
+        omitted_hash = b""
+        if entries:
+            entry, omitted_hash = omit_decisions(entries[0].entry, request.decision_count or 0, request.head_hash)
+            entries = [CommittedEntry(entry, entries[0].certificate), *entries[1:]]
+        segment = Segment(tuple(entries), decisions if is_complete else ())
+        return EntriesReply(segment, fork.evidence if fork else None, omitted_hash)
 
     async def _run_action(self, action: _ConcurrentAction) -> None:
         result = None

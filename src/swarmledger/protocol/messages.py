@@ -93,6 +93,8 @@ class Directive(Record, frozen=True, tag=1):
     """By member index, the width for an update whose submission has not started. See `planning/code_widths.py`."""
     refuses_narrow_updates: bool = False
     """Whether the sites have to replace their narrow updates by the 8-bit encodings."""
+    omitted_decisions_hash: bytes = b""
+    """Set only in transit; see `replica/directives.py`."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:

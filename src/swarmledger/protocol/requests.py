@@ -27,11 +27,15 @@ class EntriesRequest(Record, frozen=True, tag=10):
     max_bytes: int | None = None
     decision_count: int | None = None
     """How many decisions of `first_round` the sender has. If None, the size limit does not apply to decisions."""
+    head_hash: bytes = b""
+    """That of the sender's ledger. If it is a decision of the reply's first entry, the reply omits those up to it."""
 
 
 class EntriesReply(Record, frozen=True):
     segment: Segment
     fork_evidence: Segment | None
+    omitted_decisions_hash: bytes = b""
+    """See `replica/directives.py`."""
 
 
 class CheckpointRequest(Record, frozen=True, tag=16):
@@ -46,12 +50,14 @@ class CheckpointReply(Record, frozen=True):
 
 
 class AcceptedValueRequest(Record, frozen=True, tag=13):
-    pass
+    head_hash: bytes = b""
+    """As in `EntriesRequest`."""
 
 
 class AcceptedValue(Record, frozen=True):
     entry: Entry | None
     decision: Decision | None
+    omitted_decisions_hash: bytes = b""
 
 
 class RoundReportRequest(Record, frozen=True, tag=14):

@@ -23,6 +23,12 @@ class _Batch(NamedTuple):
     last_received_at: float
 
 
+def compute_decision_bytes(member_count: int) -> int:
+    """Return the size from which a decision takes no further batch, and a batch no further command."""
+    min_bytes = member_count * tuning.MIN_DECISION_BYTES_PER_MEMBER
+    return min(max(tuning.MAX_DECISION_BROADCAST_BYTES // member_count, min_bytes), tuning.MAX_DECISION_COMMAND_BYTES)
+
+
 class CommandQueue:
     """Holds one batch per member, the oldest first. Each is valid in the newest state, and is proposed whole."""
 
@@ -79,7 +85,9 @@ class CommandQueue:
             if any(map(is_excluded, commands)):
                 continue
             selected += commands
-            if (byte_count := byte_count + len(encode_value(commands))) >= tuning.MAX_DECISION_COMMAND_BYTES:
+            if (byte_count := byte_count + len(encode_value(commands))) >= compute_decision_bytes(
+                len(self._history.state.members)
+            ):
                 break
         return tuple(selected)
 

@@ -82,7 +82,7 @@ class Election:
     def handle_directive(self, message: Directive, now: float) -> None:
         """Follow the highest ballot, or a lower one if its proposer is the live leader."""
         state, previous, ballot = self._history.state, self.directive, message.prepare.ballot
-        if (directive := expand_directive(message, previous)) is None:
+        if (directive := expand_directive(message, previous, state)) is None:
             return
         if ballot.proposer in self._detector.suspected_keys and self.leader is not None:
             # Its ballot is based on outdated statuses, and would depose the leader that replaced it.

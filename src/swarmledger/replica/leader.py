@@ -22,10 +22,12 @@ from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import Commit, Directive
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.progress_marks import ProgressMarks
+from swarmledger.protocol.reports import Status
 from swarmledger.protocol.requests import AcceptedValue, AcceptedValueRequest
 from swarmledger.replica.actions import Action, Call, Send
-from swarmledger.replica.directives import abbreviate_directive
+from swarmledger.replica.directives import abbreviate_directive, omit_directive_decisions, restore_decisions
 from swarmledger.replica.entry_builder import EntryBuilder
+from swarmledger.versions import OMITTED_DECISIONS_VERSION
 
 
 class _Delivery(NamedTuple):
@@ -112,7 +114,9 @@ class Leader:
         return record
 
     def handle_accepted_value(self, reply: AcceptedValue | None) -> None:
-        self._is_fetching, value = False, reply and (reply.entry or reply.decision)
+        self._is_fetching, state = False, self._history.state
+        entry = reply and reply.entry and restore_decisions(reply.entry, reply.omitted_decisions_hash, state)
+        value = entry or (reply and reply.decision)
         if isinstance(value, Entry | Decision) and self._constraint and self._proposer.value is None:
             if hash_value(value) == self._constraint.value_hash:
                 self._proposer.propose_value(value)
@@ -149,7 +153,7 @@ class Leader:
                 self.handle_accepted_value(AcceptedValue(voter.accepted_entry, voter.accepted_decision))
             elif holders and not self._is_fetching:
                 self._is_fetching = True
-                self._actions.append(Call(holders[0], AcceptedValueRequest()))
+                self._actions.append(Call(holders[0], AcceptedValueRequest(self._history.state.head_hash)))
         elif value := self.builder.build_value(deadline, now):
             self._proposer.propose_value(value)
             log_phase(value.round, f"batched {len(value.commands)} commands")
@@ -218,7 +222,7 @@ class Leader:
         A newer directive does not postpone the repetition, because it is useless to a peer that lacks the sealed list.
         """
         directive, updates, self._sent_sequence = self.directive, self.directive.sealed_updates, self.directive.sequence
-        destinations, list_holders = list[Key](), list[Key]()
+        keys_by_form: dict[tuple[bool, int], list[Key]] = {}
         for key in keys:
             seen, delivery = self._detector.online.get(key), self._deliveries.get(key)
             if seen is None or seen.status.committed_round != self._history.state.round:
@@ -235,11 +239,19 @@ class Leader:
                     unconfirmed = delivery.unconfirmed_sequence, delivery.unconfirmed_since
             if self._is_participant(key):
                 self._deliveries[key] = _Delivery(seen.process_id, directive.sequence, updates, *unconfirmed)
-                (list_holders if updates and has_list else destinations).append(key)
-        if list_holders:
-            self._actions.append(Send(list_holders, abbreviate_directive(directive)))
-        if destinations:
-            self._actions.append(Send(destinations, directive))
+                form = bool(updates and has_list), self._count_omitted_decisions(seen.status)
+                keys_by_form.setdefault(form, []).append(key)
+        for (omits_list, decision_count), destinations in sorted(keys_by_form.items(), reverse=True):
+            message = abbreviate_directive(directive) if omits_list else directive
+            message = omit_directive_decisions(message, decision_count, self._history.state)
+            self._actions.append(Send(destinations, message))
+
+    def _count_omitted_decisions(self, status: Status) -> int:
+        """A peer may still be storing the last decision. One that lacks more has to fetch them before it can vote."""
+        if self.directive.entry is None or status.protocol_versions[1] < OMITTED_DECISIONS_VERSION:
+            return 0
+        decision_count = len(self._history.state.decisions)
+        return max(0, decision_count - (status.voter.position[1] < decision_count))
 
     def _check_progress(self, resignation_reason: str, counter: int, now: float) -> None:
         """Resign if the ballot waits for the same reason, with the same `counter`, for several failure timeouts."""

@@ -29,6 +29,7 @@ from swarmledger.protocol.messages import ForkNotice
 from swarmledger.protocol.reports import get_head_prefix
 from swarmledger.protocol.requests import EntriesReply, EntriesRequest
 from swarmledger.replica.actions import Action, Call, Environment, FetchCheckpoint, FindFork, Send, ValidateRecords
+from swarmledger.replica.directives import restore_decisions
 from swarmledger.replica.voter import Voter
 
 logger = logging.getLogger(__name__)
@@ -152,6 +153,13 @@ class Replication:
         if reply.fork_evidence is not None and self._is_participant(source):
             self.record_fork(find_fork(self._history, reply.fork_evidence.list_records()))
         records = reply.segment.list_records()
+        if reply.omitted_decisions_hash and reply.segment.entries:
+            first = reply.segment.entries[0]
+            # Without those decisions, this peer has committed the entry since its request.
+            if entry := restore_decisions(first.entry, reply.omitted_decisions_hash, self._history.state):
+                records[0] = CommittedEntry(entry, first.certificate)
+            elif first.entry.round <= self._history.state.round and not (records := records[1:]):
+                return
         if records and records[-1].value.position >= fetch.position:
             self._batches.append((source, records))
             self._batch_bytes = min(2 * self._batch_bytes, tuning.MAX_ENTRY_REPLY_BYTES)
@@ -248,7 +256,7 @@ class Replication:
             if self._should_fetch_checkpoint(source):
                 self._actions.append(FetchCheckpoint(source, MemberChain(state, self._history.departures)))
             else:
-                request = EntriesRequest(state.round + 1, self._batch_bytes, len(state.decisions))
+                request = EntriesRequest(state.round + 1, self._batch_bytes, len(state.decisions), state.head_hash)
                 self._actions.append(Call(source, request))
 
     def _reject_source(self, source: Key, now: float) -> None:
