@@ -275,6 +275,22 @@ def test_plain_study_follows_the_first_sum_of_a_secure_one_without_releasing_its
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
+def test_secure_study_follows_the_first_sum_of_a_plain_one(create_consortium):
+    consortium, settings = create_consortium(4), {"secure_aggregation": True}
+    subset = consortium.create_study("subset", consortium[:3], min_updates=3)
+    paused = consortium.create_study("paused", start_paused=True)
+    subset.start_trainers()
+    subset.wait_for_round(1)
+    assert "the same initial model" in get_error("study", "set", paused[0].path, "secure_aggregation=true")
+    proposal_id = run_json_command("study", "set", paused[3].path, "secure_aggregation=true")["proposal_id"]
+    assert "the same initial model" in get_error("proposal", "approve", paused[1].path, proposal_id)
+    for peer in paused[:3]:
+        run_command("study", "finish", peer.path)
+    paused[0].wait_for_state("finished")
+    assert "--members site-" in get_error(*consortium.list_creation_arguments("secure", **settings))
+    run_command("study", "set", subset[0].path, "secure_aggregation=true")
+
+
 def test_cluster_approve_covers_the_proposals_of_each_study(create_consortium):
     consortium = create_consortium(3)
     study = consortium.create_study("trial")

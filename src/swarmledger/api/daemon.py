@@ -82,8 +82,8 @@ async def _run_once(site: Site, is_restored: bool, local_peer_count: int) -> Non
     async with contextlib.AsyncExitStack() as stack:
         endpoint = stack.enter_context(host.api_listener.open_endpoint(site))
         root = await stack.enter_async_context(host.run_peer(site, is_restored=is_restored))
-        await asyncio.to_thread(record_site_path, site)
         await stack.enter_context(contextlib.closing(host.dispatcher)).start()
+        await asyncio.to_thread(record_site_path, site)
         is_consortium, coroutine_functions = root.peer.history.genesis.is_consortium, []
         application = host.create_application(root, endpoint, consortium.ROUTES if is_consortium else RouteOverrides())
         if is_consortium:

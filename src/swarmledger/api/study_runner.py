@@ -25,7 +25,12 @@ from swarmledger.api.warnings import find_warnings
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.consortium.budget import Reservation, SiteBudget, StudyDisk, StudyUsage, estimate_reservation
 from swarmledger.consortium.consent import get_catalog, submit_operation
-from swarmledger.consortium.first_sums import FirstSum, describe_first_sum, read_first_sum
+from swarmledger.consortium.first_sums import (
+    FirstSum,
+    check_late_secure_aggregation,
+    describe_first_sum,
+    read_first_sum,
+)
 from swarmledger.consortium.reconciler import MemberReconciler
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import encode_json, sync_directory, write_file
@@ -267,6 +272,7 @@ class StudyRunner:
         await self._copy_initial_model(disk)
         async with host.run_peer(site, is_restored=is_restored, disk=disk, seeds=self._list_seeds()) as hosted:
             peer = hosted.peer
+            peer.check_secure_switch = functools.partial(check_late_secure_aggregation, site, peer.history)
             reconciler = MemberReconciler(root, peer, self.find_study)
             if is_restored:
                 await asyncio.to_thread(self._remove_file, RESTORED_NAME)
@@ -463,10 +469,11 @@ def _needs_members(peer: Peer) -> bool:
 
 
 def _is_needed_by_member(peer: Peer) -> bool:
-    """Return whether an online member is still downloading from a finished study."""
+    """Return whether another online member is still downloading from a finished study."""
     state, prefixes = peer.history.state, set(peer.data.files.list_held_prefixes())
     return state.is_finished and any(
         key in state.members
+        and key != peer.key
         and (
             seen.status.model_round < state.round
             or decode_missing_rounds(seen.progress.missing_rounds, state.round)

@@ -104,10 +104,13 @@ def check_first_sums(
 
 
 def check_late_secure_aggregation(site: Site, history: History) -> None:
-    """Refuse to turn secure aggregation on for a first sum whose sites no proposal has compared with the others."""
+    """Refuse to turn secure aggregation on for a first sum whose sites no proposal has compared with the others.
+
+    `site` is the study's directory.
+    """
     genesis = history.genesis
     if history.state.model_hash == genesis.model_hash and genesis.settings.min_first_updates is None:
-        if paths := list_related_paths(site, [genesis]):
+        if paths := list_related_paths(Site(site.root_path), [genesis]):
             raise RequestError(
                 "invalid_proposal",
                 f"the study {paths[0].name!r} has the same initial model, and the difference of two first sums could "

@@ -27,6 +27,7 @@ from swarmledger.ledger.governance import (
     is_in_effect,
 )
 from swarmledger.ledger.members import normalize_name
+from swarmledger.ledger.secure_mode import is_secure_after
 from swarmledger.ledger.settings import normalize_numbers
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
@@ -385,6 +386,10 @@ async def _change_approvals(
         check_corrections_size(peer, state.command_state, result := table.create_state())
         kept_numbers = {item.number for item in result.proposals if peer.key in item.approvers}
         own_proposals = pending.select_approved_by(peer.key)
+        approved = (item.proposal for item in result.proposals if item.number in kept_numbers)
+        changes = (item.change for item in approved if item not in own_proposals.values())
+        if not state.settings.secure_aggregation and any(is_secure_after(change, False) for change in changes):
+            peer.check_secure_switch()
         replaced = {key: item for key, item in own_proposals.items() if pending.numbers[key] not in kept_numbers}
         return operation
 

@@ -4,7 +4,7 @@ import contextlib
 import logging
 import math
 import sqlite3
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 
 from swarmledger.archive.backfill import Backfill
 from swarmledger.archive.copy_survey import CopySurvey
@@ -216,6 +216,8 @@ class Peer:
         self.code_approvals: Mapping[StudyCode, str] = {}
         """The site's decisions, which the API reads from its files. They only appear in the status."""
         self.serve_consortium: ConsortiumHandler | None = None
+        self.check_secure_switch: Callable[[], None] = lambda: None
+        """Raises if the site's other studies forbid it to approve `secure_aggregation=true` now."""
         self._dispatcher: RequestDispatcher = RequestDispatcher(
             signer.key, self.driver, self.data, self.copy_survey, self.list_deferred_ids, lambda: self.serve_consortium
         )
