@@ -49,6 +49,8 @@ def test_scores_stay_apart_and_survive_wipes_before_and_after_the_finish(create_
     status = early.get_status()
     assert (status["role"], status["voting"], status["evaluators"]) == ("evaluator", False, [early.name])
     assert status["members"] == [peer.name for peer in members]
+    # `submit_update` reads its base model, which an evaluator downloads only after the commit.
+    wait_until(lambda: early.get_model(status["committed_round"]), "the base model")
     for request in (
         lambda: next(client.iter_tasks()),
         lambda: early.submit_update(status["committed_round"] + 1),
