@@ -56,7 +56,8 @@ _REPLACEMENTS = (
     (
         "ledger/views.py",
         '        "updates": [_',
-        '        "leader_release": entry.leader_release,\n        "updates": [_',
+        '        **({"leader_release": entry.leader_release} if entry.rules.has_next_fields else {}),\n'
+        '        "updates": [_',
     ),
 )
 

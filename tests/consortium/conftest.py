@@ -8,8 +8,8 @@ def create_consortium(tmp_path):
     """Return `create(peer_count, start=True)`. A failed test shows the peers' logs, and no log may have a traceback."""
     consortia = []
 
-    def create(peer_count, start=True):
-        consortia.append(Consortium(tmp_path / f"consortium-{len(consortia)}", peer_count))
+    def create(peer_count, start=True, **options):
+        consortia.append(Consortium(tmp_path / f"consortium-{len(consortia)}", peer_count, **options))
         if start:
             consortia[-1].start()
         return consortia[-1]

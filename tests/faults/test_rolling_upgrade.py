@@ -48,7 +48,7 @@ def assert_single_upgrade(entries):
     for entry in entries[1:]:
         is_upgraded = entry["round"] > upgrade_round
         assert entry["format_version"] == (NEXT_FORMAT_VERSION if is_upgraded else LEDGER_FORMAT_VERSION)
-        assert entry["leader_release"] == (NEXT_SOFTWARE_VERSION if is_upgraded else "")
+        assert entry.get("leader_release") == (NEXT_SOFTWARE_VERSION if is_upgraded else None)
     return upgrade_round
 
 

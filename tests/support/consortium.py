@@ -4,7 +4,7 @@ import safetensors.numpy
 import tomlkit
 
 from harness.polling import wait_until
-from harness.processes import run_command, run_json_command
+from harness.processes import COMMAND, run_command, run_json_command
 from harness.site import format_site_name
 from swarmledger.ledger.signing import format_fingerprint
 from tests.support.cluster import Cluster, PeerProcess, create_weights
@@ -24,12 +24,13 @@ class StudyPeer(PeerProcess):
 
 
 class Consortium(Cluster):
-    def __init__(self, directory, peer_count):
+    def __init__(self, directory, peer_count, command=COMMAND):
         super().__init__(directory)
         self._studies = []
         base_port = self.ports.reserve(2 * peer_count)
-        run_command("cluster", "init", directory, "--peers", peer_count, "--consortium", "--base-port", base_port)
-        self.peers = [PeerProcess(directory / format_site_name(index)) for index in range(peer_count)]
+        options = "--peers", peer_count, "--consortium", "--base-port", base_port
+        run_command("cluster", "init", directory, *options, command=command)
+        self.peers = [PeerProcess(directory / format_site_name(index), command) for index in range(peer_count)]
         safetensors.numpy.save_file(create_weights(), self.model_path)
 
     def start(self, peers=None):

@@ -20,6 +20,8 @@ from swarmledger.ledger.tensor_catalog import EMPTY_CATALOG, FIRST_CATALOG_FORMA
 MEMBER_RECORD_VERSION = 1
 # The end of the year 9999, which is the last that `datetime` can format.
 _MAX_TIME_MILLISECONDS = 253_402_300_799_999
+# A release refuses unknown keys, so genesis.json has a later setting only if it is set, which needs a later format.
+_FORMAT_5_SETTING_NAMES = StudySettings.__struct_fields__[: StudySettings.__struct_fields__.index("privacy") + 1]
 
 TensorDescription = tuple[str, str, tuple[int, ...]]
 """Name, safetensors dtype and shape."""
@@ -198,7 +200,13 @@ def parse_genesis(document: Any) -> Genesis:
 
 def _format_settings(genesis: Genesis) -> dict[str, Any]:
     table: dict[str, Any] = msgspec.to_builtins(genesis.settings, order="deterministic")
-    return table if genesis.rules.has_optional_settings else {name: table[name] for name in SETTING_NAMES}
+    if not genesis.rules.has_optional_settings:
+        return {name: table[name] for name in SETTING_NAMES}
+    return {
+        name: value
+        for name, value in table.items()
+        if name in _FORMAT_5_SETTING_NAMES or (value is not None and value is not False)
+    }
 
 
 def _format_predecessor(predecessor: Predecessor | None) -> dict[str, Any] | None:

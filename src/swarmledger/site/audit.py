@@ -16,7 +16,7 @@ import msgspec
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.checkpoint import Departure, record_departures
-from swarmledger.ledger.encoding import DECODE_ERRORS, LEDGER_FORMAT_VERSION, encode_value
+from swarmledger.ledger.encoding import DECODE_ERRORS, encode_value
 from swarmledger.ledger.entry import CommittedDecision, Evaluation, UpdateHeader, find_masked_list
 from swarmledger.ledger.formats.format_1 import ENTRY_VIEW_FIELDS
 from swarmledger.ledger.formats.rules import get_format_rules
@@ -96,14 +96,16 @@ def create_bundle(reader: SiteReader, model_round: int, on_progress: ProgressCal
     decisions = list_result_decisions(reader) if result_round > reader.committed_round else []
     outline = Outline(last_round, {number: target for number, target in reverts.items() if number <= last_round})
     contents = reader.iterate_encoded_entries(last_round)
+    # Every release that runs the study supports this format.
+    format_version = reader.history.state.configuration.next_format_version
     summary, model = _summarize_entries(
-        reader.genesis, contents, decisions, outline, model_round, LEDGER_FORMAT_VERSION, on_progress
+        reader.genesis, contents, decisions, outline, model_round, format_version, on_progress
     )
-    summary |= summarize_scores(*model, scores, LEDGER_FORMAT_VERSION)
+    summary |= summarize_scores(*model, scores, format_version)
     if reader.database_error is not None or reader.fork is not None:
         _mark_incomplete(summary, reader.committed_round)
     encoded_records = ([encode_value(record) for record in records] for records in (*scores, decisions))
-    return Bundle(LEDGER_FORMAT_VERSION, summary, format_genesis(reader.genesis), *encoded_records)
+    return Bundle(format_version, summary, format_genesis(reader.genesis), *encoded_records)
 
 
 def read_bundle(path: Path) -> tuple[Bundle, Outline]:
