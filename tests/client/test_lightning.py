@@ -1144,3 +1144,16 @@ def test_monitor_of_a_name_that_only_evaluate_model_logs_is_refused(create_train
     trainer = create_trainer([ModelCheckpoint(monitor="own_score")], options, max_epochs=1)
     with pytest.raises(SwarmLedgerError, match="monitors 'own_score', which evaluate_model logs"):
         trainer.fit(CounterModule(), LOADER, validation_loader)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the module's own containers are restored")
+def test_outputs_in_another_object_omit_the_calls_of_evaluate_model(create_trainer):
+    outputs = []
+
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            outputs.append(self.weight.item())
+
+    options = {"evaluate_model": lambda module: module.validation_step(None, 0) or {}}
+    create_trainer([], options, max_epochs=1, limit_val_batches=1).fit(Module(), LOADER, LOADER)
+    assert outputs == [4, 12, 16]
