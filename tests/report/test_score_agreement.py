@@ -116,5 +116,5 @@ def test_all_views_show_the_mean_over_the_models_own_members(seed, tmp_path, mon
 
     monkeypatch.setattr(dashboard_scores, "create_scoreboard", lambda _: scoreboard)
     peer = SimpleNamespace(history=history, runtime=SimpleNamespace(run_blocking=asyncio.to_thread))
-    series = asyncio.run(dashboard_scores.compute_score_series(peer))
-    assert dict(series.get("auc", ())) == kept_values
+    series, estimated_rounds = asyncio.run(dashboard_scores.compute_score_series(peer))
+    assert (dict(series.get("auc", ())), estimated_rounds.get("auc", [])) == (kept_values, list(kept_counts))

@@ -219,7 +219,9 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     for study in supervisor.describe_studies():
         if runner := supervisor.runners.get(study["name"]):
             await runner.update_scores()
-            study |= {"scores": runner.get_summary().scores, "read_token": runner.endpoint.link_token}
+            summary = runner.get_summary()
+            study |= {"scores": summary.scores, "estimated_rounds": summary.estimated_rounds}
+            study |= {"read_token": runner.endpoint.link_token}
         studies.append(study)
     name, status = supervisor.root.history.state.settings.name, _describe_status(request)
     return create_json_response({"name": name, "version": SOFTWARE_VERSION, "status": status, "studies": studies})

@@ -95,21 +95,24 @@ class _FieldCache:
         self._results = dict([*other_items, (key, _Result(version, fields))][-_MAX_RESULT_COUNT:])
 
 
-async def compute_score_series(peer: Peer) -> dict[str, list[tuple[int, float]]]:
-    """Return a sample of each metric's scores without the reverted rounds.
+async def compute_score_series(peer: Peer) -> tuple[dict[str, list[tuple[int, float]]], dict[str, list[int]]]:
+    """Return a sample of each metric's scores without the reverted rounds, and its rounds that include estimates.
 
     They are for the chart that compares a consortium's studies.
     """
     state, scoreboard = peer.history.state, create_scoreboard(peer)
     summarize_scores = partial(_summarize_scores, peer.history, None, _SERIES_ROUND_COUNT, state, scoreboard)
     fields = await peer.runtime.run_blocking(summarize_scores)
-    reverting_rounds = dict(fields["reverted_by"])
+    reverting_rounds, estimate_counts = dict(fields["reverted_by"]), dict(fields["estimate_counts"])
     series: dict[str, list[tuple[int, float]]] = {}
+    estimated_rounds: dict[str, list[int]] = {}
     for round_number, values in fields["scores"]:
         if round_number not in reverting_rounds:
             for name, value in values.items():
                 series.setdefault(name, []).append((round_number, value))
-    return series
+            for name in estimate_counts.get(round_number, ()):
+                estimated_rounds.setdefault(name, []).append(round_number)
+    return series, estimated_rounds
 
 
 def sample_rounds(rounds: range, max_count: int) -> range:

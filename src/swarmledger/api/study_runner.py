@@ -67,6 +67,7 @@ class StudySummary(msgspec.Struct):
     committed_round: int | None = None
     decision_count: int = 0
     scores: dict[str, list[tuple[int, float]]] = {}
+    estimated_rounds: dict[str, list[int]] = {}
     evaluator_keys: list[bytes] = []
     warnings: list[Alert] = []
 
@@ -201,7 +202,8 @@ class StudyRunner:
     async def update_scores(self) -> None:
         if (peer := self.peer) is not None and peer.history.is_complete:
             if (position := peer.history.state.position) != self._scored_position:
-                self._summary.scores, self._scored_position = await compute_score_series(peer), position
+                series = await compute_score_series(peer)
+                (self._summary.scores, self._summary.estimated_rounds), self._scored_position = series, position
 
     async def _wait_for_peer(self, request: web.BaseRequest) -> None:
         was_suspended = self._is_suspended

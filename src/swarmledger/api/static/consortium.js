@@ -7,6 +7,7 @@ import { createAgents } from "./lists.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000, COLOR_COUNT = 8;
 const WIDTH = 960, HEIGHT = 260, LEFT = 64, RIGHT = 950, TOP = 10, BOTTOM = 236;
+const COMPARISON_NOTE = "Reverted rounds are left out. Hollow points and ≈ include estimates for sites that did not score the model.";
 const getElement = (id) => document.getElementById(id);
 let data = null, problem = null;
 
@@ -34,8 +35,9 @@ function renderPage() {
   Object.assign(getElement("metric"), { value: metric, hidden: !metrics.length });
   const seriesList = studies.map((study, index) => ({
     ...study, colorClass: `series-${index % COLOR_COUNT}`, points: Object.hasOwn(study.scores ?? {}, metric) ? study.scores[metric] : [],
+    estimatedRounds: new Set(Object.hasOwn(study.estimated_rounds ?? {}, metric) ? study.estimated_rounds[metric] : []),
   }));
-  renderSection("comparison", metrics.length ? createComparison(seriesList, metric) : createNote("No study has a score yet."));
+  renderSection("comparison", metrics.length ? [createComparison(seriesList, metric), createNote(COMPARISON_NOTE)] : createNote("No study has a score yet."));
   renderSection("studies", studies.length ? createStudyTable(seriesList, metric) : createNote("Run “swarmledger study create” to propose one."));
 }
 
@@ -52,10 +54,12 @@ function createComparison(seriesList, metric) {
     ]),
     createLabel(LEFT, HEIGHT - 5, "start", "round 0"),
     createLabel(RIGHT, HEIGHT - 5, "end", String(lastRound)),
-    seriesList.filter(({ points }) => points.length).map(({ name, points, colorClass }) => createSvgElement("g", { class: colorClass },
+    seriesList.filter(({ points }) => points.length).map(({ name, points, estimatedRounds, colorClass }) => createSvgElement("g", { class: colorClass },
       createSvgElement("title", {}, name),
       createSvgElement("polyline", { points: points.map(([round, value]) => `${getX(round)},${getY(value)}`).join(" ") }),
-      createSvgElement("circle", { cx: getX(points.at(-1)[0]), cy: getY(points.at(-1)[1]), r: 3 }))));
+      createSvgElement("circle", { cx: getX(points.at(-1)[0]), cy: getY(points.at(-1)[1]), r: 3 }),
+      points.filter(([round]) => estimatedRounds.has(round)).map(([round, value]) =>
+        createSvgElement("circle", { class: "estimated", "data-round": round, cx: getX(round), cy: getY(value), r: 3 })))));
 }
 
 function createStudyTable(seriesList, metric) {
@@ -68,7 +72,7 @@ function createStudyTable(seriesList, metric) {
       [createElement("span", { class: study.colorClass }, "● "), createLink(study)],
       formatCode(study.state),
       String(study.committed_round ?? "–"),
-      study.points.length ? formatNumber(study.points.at(-1)[1], 4) : "",
+      study.points.length ? `${study.estimatedRounds.has(study.points.at(-1)[0]) ? "≈ " : ""}${formatNumber(study.points.at(-1)[1], 4)}` : "",
     ]))));
 }
 
