@@ -19,4 +19,4 @@ Only the last was built. A seeded test compares it with explicit sets.
 - The hashes omit None only among the top-level settings. A fourth key of `[retention]` with the default None would have changed every study ID, so its default is unset.
 - A peer that starts at a checkpoint cannot know a first contribution. It prunes nothing until it has all entries, as with `keep_best`.
 - A successor usually lacks the withdrawn site, and its own ledger then shows no contribution. The audit fails without the predecessor's ledger.
-- The members delete affected models by narrowing the policy, which also deletes the other sites' base models. A command that drops single models would avoid that, and was not built.
+- The members delete affected models by narrowing the policy, which also deletes the other sites' base models if one of those is affected. Dropping single models needs a new ledger format.

@@ -72,7 +72,7 @@ def test_audit_names_the_model_without_a_site_across_a_revert_and_a_successor(tm
         apply_change(cli, peers, "study", "revert", "--round", base_round)
         result = cli.get_json("audit", path, "--without", name)
         assert (result["round"], result["next_step"]) == (result["committed_round"], "none")
-        assert (result["affected_rounds"], result["notes"]) == ({}, [])
+        assert (result["affected_rounds"], result["notes"]) == ({"second": [0]}, [])
     finally:
         consortium.close()
     Path("other/studies").mkdir(parents=True)

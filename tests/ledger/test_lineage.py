@@ -2,12 +2,14 @@
 
 import contextlib
 import random
+import shlex
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from swarmledger.cli.assignments import parse_values, split_assignments
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SetSettings
 from swarmledger.ledger.history import History, Snapshot
@@ -89,7 +91,7 @@ def test_rule_is_absent_from_hashes_unless_set_and_false_selects_nothing():
 def find_model(monkeypatch, tmp_path):
     def find_model_without(study, *site_texts):
         reader = SimpleNamespace(
-            site=SimpleNamespace(path=tmp_path),
+            site=SimpleNamespace(path=tmp_path, config=SimpleNamespace(is_consortium_study=False)),
             genesis=study.genesis,
             history=study.history,
             command_state=study.state.command_state,
@@ -137,3 +139,44 @@ def test_pruned_base_model_is_an_error(find_model):
     study.commit_entry(merge_updates(study, [0, 1]))
     with pytest.raises(SwarmLedgerError, match="no retained model of test-study is without site-1"):
         find_model(study, "site-1")
+
+
+def test_reverted_model_is_prescribed_only_as_the_last_one_and_with_a_note(find_model):
+    study = Study(retention={"keep_last": 2, "keep_every": 2})
+    for _ in range(2):
+        study.commit_entry(merge_updates(study, [0]))
+    study.commit_entry(study.create_revert(1))
+    for _ in range(3):
+        study.commit_entry(merge_updates(study, [0, 1]))
+    result = find_model(study, "site-1")
+    assert 2 in study.history.retained.model_hashes and (result["round"], result["reverted_by"]) == (0, None)
+    del study.history.retained.model_hashes[0]
+    result = find_model(study, "site-1")
+    assert (result["round"], result["reverted_by"]) == (2, 3) and "Round 3 reverted" in result["notes"][-1]
+
+
+@pytest.mark.xfail(strict=True, reason="no retention policy keeps some base models and drops others")
+def test_deletion_of_an_affected_base_model_keeps_the_others(find_model):
+    study = Study(4, retention=POLICY)
+    for indices in ([0], [0, 1], [0, 1, 2]):
+        study.commit_entry(merge_updates(study, indices))
+    study.commit_entry(study.create_revert(1))
+    for step in find_model(study, "site-1")["deletion_steps"]:
+        study.commit_change(SetSettings(parse_values(split_assignments(shlex.split(step["command"])[4:]), {})))
+    assert 0 in study.history.retained.model_hashes
+
+
+@pytest.mark.parametrize(("last_indices", "expected_rounds"), [([0, 1, 2], [0, 1]), ([0, 1, 2, 3], [])])
+def test_deletion_keeps_the_other_base_models_or_names_them(find_model, last_indices, expected_rounds):
+    study = Study(4, retention=POLICY | {"keep_last": 9})
+    for indices in ([0], [0, 1], [0, 1, 2], last_indices):
+        study.commit_entry(merge_updates(study, indices))
+    study.commit_change(RemoveMember("site-2", study.keys[2]))
+    study.commit_entry(study.create_revert(2))
+    result = find_model(study, "site-2")
+    assert ["export them first: 0, 1." in note for note in result["notes"]] == ([] if expected_rounds else [True])
+    for step in result["deletion_steps"]:
+        values = parse_values(split_assignments(shlex.split(step["command"])[4:]), {})
+        study.commit_change(SetSettings(values))
+    assert study.state.settings == study.genesis.settings and find_model(study, "site-2")["affected_rounds"] == {}
+    assert [number for number in study.history.retained.model_hashes if number < 2] == expected_rounds

@@ -33,6 +33,7 @@ from swarmledger.site.reader import SiteReader
 from swarmledger.site.studies import has_genesis, list_founded_paths
 from swarmledger.site.verification import verify_ledger, verify_shared_files
 from swarmledger.site.withdrawal import find_model_without
+from swarmledger.site.withdrawal_steps import DeletionStep
 from swarmledger.text import format_list
 
 
@@ -78,8 +79,10 @@ def audit_command(
 ) -> None:
     """Write the signed evidence of who contributed to a model, or name the newest retained model without a site."""
     if site_texts and model_path is None and output_path is None:
-        predecessors = list(map(Site, predecessor_paths))
-        _print_model_without(find_model_without(Site(site_directory), site_texts, predecessors), as_json)
+        from swarmledger.consortium.withdrawal import apply_consortium_rules
+
+        site, predecessors = Site(site_directory), list(map(Site, predecessor_paths))
+        _print_model_without(apply_consortium_rules(site, find_model_without(site, site_texts, predecessors)), as_json)
     elif model_path is not None and output_path is not None and not (site_texts or predecessor_paths):
         _write_audit_bundle(Site(site_directory), model_path, output_path, as_json)
     else:
@@ -96,15 +99,25 @@ def _print_model_without(result: dict[str, Any], as_json: bool) -> None:
     )
     for name, rounds in result["affected_rounds"].items():
         print_line(f"These retained rounds of {name} have a contribution: {format_list(rounds[::-1])}")
+    for name, reason in result["unchecked_studies"].items():
+        print_line(f"The study {name} may have further affected models: {reason}.")
     for note in result["notes"]:
         print_line(note)
+    if result["deletion_steps"]:
+        print_line("After the step on the last line, delete the affected models. Wait until each command has applied:")
+    for step in result["deletion_steps"]:
+        print_line(f"  {DeletionStep(**step).format_step()}")
     arguments = f"{shlex.quote(result['directory'])} --round {result['round']}"
     names = result["successor_members"]
-    successor_arguments = arguments if names is None else f"{arguments} --members {shlex.quote(','.join(names))}"
+    members = "" if names is None else f" --members {shlex.quote(','.join(names))}"
     advice = {
         "none": "The study's newest model needs no revert.",
         "revert": f"To continue from this model, a majority runs `swarmledger study revert {arguments}`.",
-        "successor": f"No revert can reach this model. Found a successor with `--continue-from {successor_arguments}`.",
+        "successor": f"No revert can reach this model. Found a successor with `--continue-from {arguments}{members}`.",
+        "new_model": "A successor of this model could reveal a masked update, because another study has started from "
+        f"it with other sites. Found a study from a newly initialized model, with `--model NEW_MODEL{members}`.",
+        "new_data_set": "The consortium accepts no successor of this model, and no other study of its "
+        "privacy.data_set. Only records that no study has used can train further, under another privacy.data_set.",
     }
     print_line(advice[result["next_step"]])
 

@@ -32,6 +32,9 @@ from swarmledger.storage.data_directory import initialize_data_directory
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
 from swarmledger.storage.marker import remove_markers
 
+MODEL_PATTERNS = "models/*", "partial/*", "scratch/*", "masked/*"
+"""The files of a data directory that hold the rounds' models and updates."""
+
 
 def list_study_paths(site: Site) -> list[Path]:
     return sorted(path.parent for path in site.studies_path.glob(f"*/{directory.CONFIG_NAME}"))
@@ -151,7 +154,7 @@ def delete_models(path: Path) -> int:
     """Return the freed bytes. The marker is first, so that `verify` never takes a deleted model for a lost one."""
     if not (path / directory.DELETED_NAME).exists():
         write_file(path / directory.DELETED_NAME, b"")
-    byte_count, patterns = 0, ["models/*", "partial/*", "scratch/*", "masked/*"]
+    byte_count, patterns = 0, list(MODEL_PATTERNS)
     if any((path / directory.DATA_NAME / shared_files.DIRECTORY).glob("*")):
         with SiteReader(Site(path)) as reader:
             models = reader.command_state.published_models

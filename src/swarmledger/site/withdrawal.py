@@ -1,4 +1,4 @@
-"""Finds the newest retained model to which given sites have contributed nothing.
+"""Finds the newest retained model to which given sites have contributed nothing, and every model to which they have.
 
 A successor's initial model contains its predecessor's updates, so the answer needs every earlier study's ledger. Site
 IDs are those of one study. Across studies, two sites are one if they share a key or a name, which errs on the side of
@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.commands.studies import iterate_studies
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
@@ -21,13 +22,20 @@ from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.site_names import SiteNames
 from swarmledger.site.studies import list_founded_paths
+from swarmledger.site.withdrawal_steps import (
+    DeletionStep,
+    create_audit_step,
+    list_ending_steps,
+    list_lost_base_rounds,
+    list_pruning_steps,
+)
 from swarmledger.text import format_list
 
 
 class _Study:
-    """A study, or one of its predecessors."""
+    """The audited study, one of its predecessors, or another study of its consortium."""
 
-    def __init__(self, reader: SiteReader) -> None:
+    def __init__(self, reader: SiteReader, consortium: History | None) -> None:
         if reader.genesis.is_consortium:
             raise SwarmLedgerError(f"a consortium has no model; pass a study, {reader.site.studies_path / 'NAME'}")
         reader.check_database()
@@ -36,7 +44,10 @@ class _Study:
             raise SwarmLedgerError(f"the ledger in {reader.site.path} has forked: {reader.fork.describe()}")
         self.reader, self.history, self.sites = reader, reader.history, SiteNames(reader.history)
         self.name = reader.history.state.settings.name
-        self.consortium = _read_consortium(reader.site)
+        self.consortium, self.model_hashes = consortium, set(reader.models.list_models())
+        hashes = reader.history.model_hashes
+        self.origin_rounds = {hashes[number]: number for number in reversed(range(len(hashes)))}
+        """The first round of each model hash."""
         self.withdrawn_ids: set[Key] = set()
         self.inherits_contribution = False
 
@@ -55,6 +66,33 @@ class _Study:
     def list_retained_rounds(self) -> list[int]:
         return [] if (self.reader.site.path / DELETED_NAME).exists() else list(self.history.retained.model_hashes)
 
+    def list_affected_rounds(self) -> list[int]:
+        rounds = list(filter(self.has_contribution, self.list_retained_rounds()))
+        if self.history.state.is_finished and not self.reader.site.config.is_consortium_study:
+            # No ledger records the deletion of a standalone study's models.
+            return [number for number in rounds if self.history.model_hashes[number] in self.model_hashes]
+        return rounds
+
+    def list_unaffected_rounds(self) -> list[int]:
+        return [number for number in self.list_retained_rounds() if not self.has_contribution(number)]
+
+    @property
+    def is_newest_model_affected(self) -> bool:
+        return self.has_contribution(self.history.state.round)
+
+    @property
+    def can_continue(self) -> bool:
+        """Whether a revert may reach an unaffected model. This reads no database, unlike `can_revert_to`."""
+        return not self.history.state.is_finished and bool(self.list_unaffected_rounds())
+
+    def can_revert_to(self, round_number: int) -> bool:
+        model_hash = self.history.model_hashes[round_number]
+        try:
+            check_mode_separation(self.history, Revert(round_number, model_hash, b""), model_hash)
+        except LedgerError:
+            return False
+        return not self.history.state.is_finished
+
 
 def _read_consortium(site: Site) -> History | None:
     """Return the consortium's ledger if it is complete. It links the keys that a study removes and admits apart."""
@@ -69,29 +107,111 @@ def _read_consortium(site: Site) -> History | None:
 def find_model_without(site: Site, site_texts: Sequence[str], predecessors: Sequence[Site]) -> dict[str, Any]:
     """Each of `site_texts` is a present or former name, fingerprint or site ID."""
     with contextlib.ExitStack() as stack:
-        studies = [_Study(stack.enter_context(SiteReader(site)))]
+        studies = [_Study(stack.enter_context(SiteReader(site)), _read_consortium(site))]
         while predecessor := studies[-1].reader.genesis.predecessor:
             directory = _find_predecessor(studies[-1], predecessor.study_id, predecessors)
-            studies.append(study := _Study(stack.enter_context(SiteReader(directory))))
+            studies.append(study := _Study(stack.enter_context(SiteReader(directory)), _read_consortium(directory)))
             if study.reader.describe_round(predecessor.round)["entry_hash"] != predecessor.entry_hash.hex():
                 raise SwarmLedgerError(
                     f"round {predecessor.round} in {directory.path} is not the one that was continued"
                 )
         _check_consortium_ledgers(studies)
+        other_studies, unchecked_studies = _read_other_studies(studies, predecessors)
+        all_studies = [*studies, *other_studies]
         for text in site_texts:
-            _select_site(studies, text)
-        _link_sites(studies)
-        for index in reversed(range(len(studies))):
-            if predecessor := studies[index].reader.genesis.predecessor:
-                studies[index].inherits_contribution = studies[index + 1].has_contribution(predecessor.round)
+            _select_site(all_studies, text)
+        _link_sites(all_studies)
+        _propagate_contributions(all_studies)
+        candidates = [(study, number) for study in studies for number in reversed(study.list_unaffected_rounds())]
+        choice = min(candidates, key=lambda item: bool(_find_reverting_round(*item)), default=None)
+        # The steps of a study that can continue are known only after its revert.
+        continuing_studies = [study for study in all_studies[1:] if study.can_continue]
+        continuing_studies += studies[:1] if choice and _choose_next_step(studies[0], *choice) == "revert" else ()
+        options = [argument for text in site_texts for argument in ("--without", text)]
+        options += (argument for item in predecessors for argument in ("--predecessor", str(item.path)))
+        steps = [
+            step for study in all_studies for step in _list_deletion_steps(study, options, study in continuing_studies)
+        ]
+        if choice is None:
+            raise SwarmLedgerError(
+                f"no retained model of {format_list([study.name for study in studies])} is without "
+                f"{format_list(site_texts)}; found a new study from the first initial model, with "
+                "retention.keep_before_first_contribution = true." + "".join(f" {step.format_step()}" for step in steps)
+            )
+        return _describe_model(all_studies, *choice) | {
+            "deletion_steps": [step._asdict() for step in steps],
+            "unchecked_studies": unchecked_studies,
+        }
+
+
+def _find_reverting_round(study: _Study, round_number: int) -> int | None:
+    return study.history.scoreboard.find_reverting_round(round_number)
+
+
+def _read_other_studies(studies: Sequence[_Study], predecessors: Sequence[Site]) -> tuple[list[_Study], dict[str, str]]:
+    """Return the site's other studies, and by name the reason for each study whose affected rounds may be unknown.
+
+    Their readers are closed, because a site may have more studies than file descriptors.
+    """
+    site, consortium = studies[0].reader.site, studies[0].consortium
+    if not site.config.is_consortium_study:
+        return [], {}
+    root, studies_by_id = Site(site.root_path), {study.history.state.study_id: study for study in studies}
+    reasons: dict[str, str] = {}
+    if consortium is not None:
+        with SiteReader(root) as reader:
+            names = [study.name for _, _, study in iterate_studies(reader.studies) if not study.is_deleted]
+        reasons = dict.fromkeys(names, "this site has no ledger of it; repeat this audit at one of its members")
+    for directory in (*map(Site, list_founded_paths(root)), *predecessors):
+        try:
+            if (study_id := hash_value(directory.read_genesis())) not in studies_by_id:
+                with SiteReader(directory) as reader:
+                    study = _Study(reader, consortium)
+                    if consortium is None:
+                        _check_consortium_ledgers([study, *studies])
+                    studies_by_id[study_id] = study
+        except (SwarmLedgerError, OSError) as error:
+            reasons[directory.path.name] = str(error)
+    for study in studies_by_id.values():
+        reasons.pop(study.name, None)
+        predecessor = study.reader.genesis.predecessor
+        if (study.reader.site.path / DELETED_NAME).exists():
+            continue
+        while predecessor and predecessor.study_id in studies_by_id:
+            predecessor = studies_by_id[predecessor.study_id].reader.genesis.predecessor
+        if predecessor:
+            reasons[study.name] = f"it descends from the study {predecessor.study_id.hex()}; pass that as --predecessor"
+        elif all(member.name != study.reader.site.config.name for member in study.history.state.members):
+            reasons[study.name] = "this site is not its member; repeat this audit at one of its members"
+    return list(studies_by_id.values())[len(studies) :], reasons
+
+
+def _propagate_contributions(studies: Sequence[_Study]) -> None:
+    """Mark each study whose initial model is an affected one, whether it continues a round or got an exported file."""
+    has_changed = True
+    while has_changed:
+        has_changed = False
         for study in studies:
-            if rounds := [number for number in study.list_retained_rounds() if not study.has_contribution(number)]:
-                return _describe_model(studies, study, rounds[-1])
-        raise SwarmLedgerError(
-            f"no retained model of {format_list([study.name for study in studies])} is without "
-            f"{format_list(site_texts)}; found a new study from the first initial model, with "
-            "retention.keep_before_first_contribution = true"
-        )
+            if not study.inherits_contribution and any(_has_affected_source(study, other) for other in studies):
+                study.inherits_contribution = has_changed = True
+
+
+def _has_affected_source(study: _Study, other: _Study) -> bool:
+    genesis = study.reader.genesis
+    if genesis.predecessor and genesis.predecessor.study_id == other.history.state.study_id:
+        return other.has_contribution(genesis.predecessor.round)
+    return genesis.model_hash in other.origin_rounds and other.has_contribution(other.origin_rounds[genesis.model_hash])
+
+
+def _list_deletion_steps(study: _Study, audit_options: Sequence[str], needs_repetition: bool) -> list[DeletionStep]:
+    site, history, affected_rounds = study.reader.site, study.history, set(study.list_affected_rounds())
+    if not affected_rounds:
+        return []
+    if not (history.state.is_finished or study.is_newest_model_affected):
+        return list_pruning_steps(site, history, affected_rounds)
+    if needs_repetition:
+        return [create_audit_step(site, history, audit_options)]
+    return list_ending_steps(site, history)
 
 
 def _check_consortium_ledgers(studies: Sequence[_Study]) -> None:
@@ -163,8 +283,13 @@ def _link_sites(studies: Sequence[_Study]) -> None:
 def _describe_model(studies: Sequence[_Study], study: _Study, round_number: int) -> dict[str, Any]:
     history, model_hash = study.history, study.history.model_hashes[round_number]
     notes = [note for item in studies for note in _list_notes(item)]
-    if model_hash not in study.reader.models.list_models():
+    if model_hash not in study.model_hashes:
         notes.append("This site has not downloaded that model yet; export it at another site.")
+    if reverting_round := _find_reverting_round(study, round_number):
+        notes.append(f"Round {reverting_round} reverted this model, and no other retained model qualifies; check it.")
+    next_step = _choose_next_step(studies[0], study, round_number)
+    if next_step == "successor" and history.state.settings.privacy and not history.state.is_finished:
+        notes.append(f"{study.name} has a privacy budget, so run `study finish` first, and repeat this audit.")
     return {
         "without": sorted({name for item in studies for name in item.withdrawn_names}),
         "study": study.name,
@@ -173,13 +298,10 @@ def _describe_model(studies: Sequence[_Study], study: _Study, round_number: int)
         "committed_round": history.state.round,
         "round": round_number,
         "model_hash": model_hash.hex(),
-        "next_step": _choose_next_step(studies[0], study, round_number),
+        "reverted_by": reverting_round,
+        "next_step": next_step,
         "successor_members": _list_successor_members(studies[0]),
-        "affected_rounds": {
-            item.name: rounds
-            for item in studies
-            if (rounds := list(filter(item.has_contribution, item.list_retained_rounds())))
-        },
+        "affected_rounds": {item.name: rounds for item in studies if (rounds := item.list_affected_rounds())},
         "notes": notes,
     }
 
@@ -188,19 +310,16 @@ def _list_successor_members(study: _Study) -> list[str] | None:
     """Without `--members`, a consortium's successor would also invite the withdrawn sites. Other studies give None."""
     if study.reader.genesis.origin is None:
         return None
-    withdrawn_keys = study.withdrawn_keys
-    return sorted(member.name for member in study.history.state.members if member.key not in withdrawn_keys)
+    members, keys = study.history.state.members, set(study.history.state.members.keys) - study.withdrawn_keys
+    if (consortium := study.consortium) is not None:
+        members, keys = consortium.state.members, keys.union(*(find_site_keys(consortium, key) for key in keys))
+    return sorted(member.name for member in members if member.key in keys)
 
 
 def _choose_next_step(newest_study: _Study, study: _Study, round_number: int) -> str:
-    history, model_hash = study.history, study.history.model_hashes[round_number]
-    if not newest_study.has_contribution(newest_study.history.state.round):
+    if not newest_study.is_newest_model_affected:
         return "none"
-    try:
-        check_mode_separation(history, Revert(round_number, model_hash, b""), model_hash)
-    except LedgerError:
-        return "successor"
-    return "revert" if study is newest_study and not history.state.is_finished else "successor"
+    return "revert" if study is newest_study and study.can_revert_to(round_number) else "successor"
 
 
 def _list_notes(study: _Study) -> list[str]:
@@ -208,6 +327,12 @@ def _list_notes(study: _Study) -> list[str]:
     if names := [member.name for member in history.state.members if member.key in keys]:
         if not history.state.is_finished:
             notes.append(f"Remove these members of {study.name} first, and repeat this audit: {format_list(names)}.")
+    if not (history.state.is_finished or study.is_newest_model_affected):
+        if rounds := list_lost_base_rounds(history, set(study.list_affected_rounds())):
+            notes.append(
+                f"The deletion also drops these rounds of {study.name}, which another site's withdrawal would need, "
+                f"so export them first: {', '.join(map(str, rounds))}."
+            )
     for new_key, old_key in history.replaced_keys.items():
         if (new_key in keys) != (old_key in keys):
             other_key = old_key if new_key in keys else new_key

@@ -1,0 +1,9 @@
+# The steps for a withdrawn consent leave an affected model
+
+- **Found by:** a model acting as tester of the results.
+- **Symptom:** after all seven steps, every member held a paused study's newest model, which had the site's updates. The last audit listed no affected round.
+- **Cause:** `keep_last=1` keeps the newest model, which is unaffected only after a revert. The audit read only predecessors, and the paused study had become a sibling.
+- **Fix:** the audit reads every study at the site, follows initial models by their hashes too, and names the studies that it cannot check. It prints each study's deletion commands for that study's state. The narrowed policy keeps the other sites' base models unless one is affected.
+- **Cost:** the audit opens every study's ledger, one at a time.
+- **Open:** if a base model is affected, the policy cannot keep the others. The audit names them for an export.
+- **Test:** tests/cli/test_withdrawal_steps.py runs the printed commands on real peers. tests/cli/test_withdrawal.py had asserted that an affected successor is not listed.
