@@ -9,6 +9,8 @@ import pytest
 import safetensors.numpy
 import tomlkit
 
+from swarmledger.consortium.withdrawal import apply_consortium_rules
+from swarmledger.site.directory import Site
 from tests.cli.test_withdrawal import apply_change, merge_updates
 from tests.consortium.conftest import create_consortium  # noqa: F401
 from tests.support.cluster import Cluster, create_weights, wait_until
@@ -41,10 +43,6 @@ def run_printed_command(cli, command, roots):
     arguments = shlex.split(command)[1:]
     directories = [arguments[2].replace(str(roots[0]), str(root)) for root in roots]
     for directory in directories[: len(roots) // 2 + 1]:
-        if arguments[1] == "delete":
-            # The consortium records a finish shortly after the study.
-            wait_until(lambda path=directory: cli.invoke(*arguments[:2], path)[0] == 0, command)
-            continue
         proposal_id = cli.get_json(*arguments[:2], directory, *arguments[3:])["proposal_id"]
 
     def has_applied(root, directory):
@@ -146,3 +144,26 @@ def test_printed_steps_in_a_standalone_study_before_and_after_its_finish(tmp_pat
     subprocess.run(command, shell=True, check=True)
     assert not list_model_paths(roots[0], earlier_hashes)
     assert cli.get_json("audit", roots[0], "--without", peers[2].name)["affected_rounds"] == {}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a data set's last study has a successor")
+def test_private_study_continues_from_an_earlier_study_of_its_data_set(create_consortium, cli):  # noqa: F811
+    pytest.importorskip("dp_accounting")
+    from tests.faults.test_privacy import BUDGET
+
+    consortium = create_consortium(3)
+    settings, options = {"start_paused": True, "privacy": BUDGET}, ()
+    for name in ("first", "second"):
+        consortium.approve_proposal(consortium.propose_study(name, *options, **settings), consortium.peers[1:])
+        study = consortium.get_study(name)
+        for peer in study:
+            peer.wait_for_state("paused")
+        apply_change(cli, study.peers[:2], "study", "finish")
+        options = options or ("--continue-from", study[0].path, "--round", 0)
+    result = cli.get_json("audit", options[1], "--without", consortium[2].name) | {"next_step": "successor"}
+    next_step = apply_consortium_rules(Site(study[0].path), result)["next_step"]
+    exit_code, _, error = cli.invoke(*consortium.list_creation_arguments("third", *options, **settings))
+    assert next_step == ("new_data_set" if exit_code else "successor")
+    if exit_code:
+        assert "holds the budget" in error
+        pytest.fail(error)
