@@ -77,7 +77,13 @@ class Leader:
         return compute_merge_id(self.state.entry_hash, self.planner.plan.updates, self.planner.plan.scale)
 
     def create_planner(self, policy=None):
-        return Planner(self.study.history, policy or PlainListPolicy(UPDATE_BYTES), self.detector, lambda key: True)
+        return Planner(
+            self.study.history,
+            policy or PlainListPolicy(UPDATE_BYTES),
+            self.detector,
+            lambda key: True,
+            lambda key: key not in self.study.history.departures,
+        )
 
     def set_fields(self, indices, **fields):
         assert fields.keys() <= STATUS.keys() | PROGRESS.keys() | HEARTBEAT.keys()

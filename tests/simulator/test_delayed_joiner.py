@@ -4,13 +4,15 @@ import asyncio
 
 import pytest
 
-from swarmledger.ledger.governance import AddMember, ReplaceMember
+from simulator.trainer import Trainer
+from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_model_handover import (
     assert_waits_for_the_backfill,
     start_join,
     suspend_backfill,
 )
+from tests.simulator.test_shared_files import apply_change
 
 
 def test_delayed_replacement_waits_for_the_models_after_its_approval():
@@ -50,3 +52,17 @@ def test_slow_joiners_are_admitted_during_short_rounds(founder_count, joiner_cou
 
     settings = {"round_interval_seconds": 1.0, "close_early": True, "max_group_size": max_group_size}
     assert_scenario_passes(run_scenario, founder_count, joiner_count, parameter_count=20_000, **settings)
+
+
+def test_former_member_on_a_slow_link_is_admitted_again():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        study.is_healed, site = True, study.sites[3]
+        await apply_change(study, RemoveMember(site.name, site.key))
+        await wait_for_more_rounds(study, 3)
+        study.fabric.set_bandwidth(site.host, 20_000)
+        Trainer._draw_training_seconds = lambda trainer: 0.2
+        await apply_change(study, AddMember(site.member))
+        await wait_until(study, lambda: site in study.members, "the readmission")
+
+    assert_scenario_passes(run_scenario, 4, parameter_count=40_000, round_interval_seconds=30.0, close_early=True)

@@ -1,7 +1,7 @@
 """The statuses of a round's online members, indexed for the planner."""
 
 import logging
-from collections.abc import Container, Set
+from collections.abc import Callable, Set
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import UpdateHeader
@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 class MemberTable:
     """Follows `detector`, at a cost in proportion to the statuses that changed. `announced` has only valid headers."""
 
-    def __init__(self, state: StudyState, detector: FailureDetector, departures: Container[Key]) -> None:
+    def __init__(self, state: StudyState, detector: FailureDetector, is_participant: Callable[[Key], bool]) -> None:
         self.announced: dict[Key, UpdateHeader] = {}
         self.announced_at: dict[Key, float] = {}
         self.departed: dict[Key, UpdateHeader] = {}
@@ -63,7 +63,7 @@ class MemberTable:
         self._loss_reports: dict[Key, tuple[bytes, ...]] = {}
         self._state = state
         self._detector = detector
-        self._departures = departures
+        self._is_participant = is_participant
         self._version = 0
         self._validity: dict[bytes, bool] = {}
 
@@ -143,7 +143,7 @@ class MemberTable:
             if status.can_store_model:
                 self.storing.add(key)
             return
-        if status.is_catching_up and key not in self._departures:
+        if status.is_catching_up and self._is_participant(key):
             self.recovering.add(key)
         if key not in self._state.members:
             return

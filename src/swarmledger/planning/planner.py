@@ -53,13 +53,18 @@ class Planner:
     """
 
     def __init__(
-        self, history: History, policy: ListPolicy, detector: FailureDetector, has_address: Callable[[Key], bool]
+        self,
+        history: History,
+        policy: ListPolicy,
+        detector: FailureDetector,
+        has_address: Callable[[Key], bool],
+        is_participant: Callable[[Key], bool],
     ) -> None:
         self._history = history
         self._state = history.state
         self._policy = policy
         self._detector = detector
-        self._table = MemberTable(self._state, detector, history.departures)
+        self._table = MemberTable(self._state, detector, is_participant)
         self._draft = PlanDraft(self._state, policy.predict_scale())
         last_merge_round = history.last_updates[0].round if history.last_updates else max(0, history.first_round - 1)
         self._collector = UpdateCollector(self._draft, policy, self._table, detector, last_merge_round)

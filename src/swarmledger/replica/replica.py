@@ -433,7 +433,7 @@ class Replica:
             policy: ListPolicy = MaskedListPolicy(state, RoundRing(state, environment.get_layout()), self.detector)
         else:
             policy = PlainListPolicy(environment.get_update_bytes())
-        planner = Planner(history, policy, self.detector, has_address)
+        planner = Planner(history, policy, self.detector, has_address, self.is_participant)
         if self.election.directive is not None:
             planner.adopt_directive(self.election.directive, self.clock.deadline, now)
         self.clock.copy_extension()

@@ -12,9 +12,9 @@ is a small request, and then one for a chunk of padding that needs several packe
 The probes continue with exponential backoff, and the first one that succeeds restores the link.
 
 A source whose first probe passes at once is *withholding* if it sent no chunk in a whole round, and the entry blames
-it: it drops its update as slow, or has no update of it and takes its weight. A pause, a partition or a restart delays
-that probe. The source counts as not serving until it sends a chunk, restarts, or gets another try after a doubling
-number of rounds or round intervals.
+it: it drops its update as slow, or has no update of it and takes its weight. A source whose heartbeats paused too
+is not. A withholding source counts as not serving until it sends a chunk, restarts, or gets another try after a
+doubling number of rounds or round intervals.
 """
 
 import asyncio
@@ -39,6 +39,9 @@ from swarmledger.transport.rpc import BulkReply, Rpc, RpcError
 logger = logging.getLogger(__name__)
 
 ReplyT = TypeVar("ReplyT")
+
+_PAUSE_TIMEOUTS = 2 / tuning.HEARTBEATS_PER_TIMEOUT
+assert _PAUSE_TIMEOUTS < tuning.PROBE_REPLY_TIMEOUTS
 
 
 @dataclasses.dataclass
@@ -94,6 +97,8 @@ class LinkHealth:
         self._withholdings: dict[Key, _Withholding] = {}
         self._delivering_keys: set[Key] = set()
         """The sources that have sent a chunk in this round, or were in the middle of one."""
+        self._silent_keys: set[Key] = set()
+        """The sources from which not even a heartbeat arrived during a request of this round."""
         self._probed_processes: dict[Key, bytes | None] = {}
         """The sources that were asked for chunks in this round, and have passed a probe in it or were withholding."""
 
@@ -123,8 +128,9 @@ class LinkHealth:
         is the weight that a faulty member loses: it sends no chunks because they fail its checks.
         """
         members, state = self._history.get_members(entry.round), self._history.state
+        blameless_keys = self._delivering_keys | self._silent_keys
         for key, process_id in self._probed_processes.items() if entry.updates else ():
-            if key in self._delivering_keys or key not in members or key not in state.members:
+            if key in blameless_keys or key not in members or key not in state.members:
                 continue
             reason = dict(entry.excluded).get(members.indices[key])
             # A merged update has reached the other owners, so the fault is at this end.
@@ -139,7 +145,7 @@ class LinkHealth:
                 round_count = 2 * previous.round_count if previous else tuning.MIN_WITHHOLDING_ROUND_COUNT
                 ends_at = self._context.get_time() + (round_count + 1) * state.settings.round_interval_seconds
                 self._withholdings[key] = _Withholding(process_id, entry.round + round_count, ends_at, round_count)
-        self._delivering_keys, self._probed_processes = set(), {}
+        self._delivering_keys, self._silent_keys, self._probed_processes = set(), set(), {}
 
     def list_slow_keys(self) -> list[Key]:
         """Return the members whose links have recently been busy with one reply from one review to the next."""
@@ -207,9 +213,12 @@ class LinkHealth:
         source.receiving_since = min(source.receiving_since, now) if is_receiving else math.inf
         if route is not None and now >= max(source.waiting_since, source.receiving_since) + self._reply_seconds / 4:
             self._record_slow_link(route.connection.remote_key)
+        link = self._links.by_key.get(key)
+        silence_seconds = now - link.connection.last_received_at if link else 0.0
+        if silence_seconds > _PAUSE_TIMEOUTS * self._context.get_timeout_seconds():
+            self._silent_keys.add(key)
         if now < source.waiting_since + self._reply_seconds or key in self._suspicions:
             return
-        link = self._links.by_key.get(key)
         if link is None or not link.is_live or self._links.is_receiving_from(key, self._reply_seconds):
             return
         if self._is_between_members(key):
