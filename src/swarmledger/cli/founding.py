@@ -31,6 +31,7 @@ from swarmledger.ledger.tensor_catalog import EMPTY_CATALOG
 from swarmledger.merge.codecs import estimate_update_size
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_manifest
+from swarmledger.report.folds import compare_sweep
 from swarmledger.site.checkpoints import check_complete_checkpoint
 from swarmledger.site.creation import generate_site, write_site
 from swarmledger.site.directory import MEMBER_NAME, Site, read_genesis, read_member
@@ -268,7 +269,13 @@ def compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_setting
                 "--allow-setting-changes"
             )
         earlier = map(reader.history.get_settings, reader.history.settings_rounds)
-        check_successor_settings(earlier, latest, successor)
+        try:
+            swept_keys = set[str]().union(*compare_sweep(reader.site).values())
+        except SwarmLedgerError:
+            # Without the rest of its sweep, any setting of the trainers may be one that `study.toml` lacks.
+            keys = (change.key for change in list_setting_changes(latest.settings, genesis.settings))
+            swept_keys = {key for key in keys if key.startswith("training.")}
+        check_successor_settings(earlier, latest, successor, swept_keys)
     return [*changes, missing_consent] if missing_consent else changes
 
 

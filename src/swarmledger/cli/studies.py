@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import json
 import secrets
+import shlex
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -77,12 +78,14 @@ def create_study(
     with SiteReader(site) as reader:
         reader.check_database()
         consortium_id, members = reader.history.state.study_id, list(reader.history.state.members)
+        restricted_ids = {study.study_id for item in reader.studies if item.invited_keys for study in item.studies}
         # Every member's release supports the consortium's format.
         version = reader.history.state.configuration.next_format_version
     settings_list = [_sign_settings(settings, site, consortium_id) for settings in settings_list]
     invited = [
         replace(member, incarnation=bytes(INCARNATION_SIZE)) for member in _select_members(members, member_names)
     ]
+    changes: list[str] = []
     if continue_from is not None and round_number is not None:
         with SiteReader(Site(continue_from)) as reader:
             print_fork_notice(reader)
@@ -91,8 +94,14 @@ def create_study(
                 create_genesis(settings, invited, layout, digest, predecessor, version) for settings in settings_list
             ]
             geneses = [inherit_spending(reader.history.state, genesis) for genesis in geneses]
+            if member_names is None and reader.history.state.study_id in restricted_ids:
+                names = [member.name for member in members if member.key in reader.history.state.members]
+                raise SwarmLedgerError(
+                    "the predecessor invited only some sites, and every member of a successor gets its model; pass "
+                    f"--members {shlex.quote(','.join(names))}, or name further sites there"
+                )
             for genesis in geneses:
-                compare_with_predecessor(reader, genesis, allow_setting_changes)
+                changes += compare_with_predecessor(reader, genesis, allow_setting_changes)
             if model_path is None:
                 blocks = reader.models.open_model(digest.model_hash).content.iterate_blocks()
             else:
@@ -109,8 +118,11 @@ def create_study(
     response = _post_drafts(site_directory, drafts, member_names is None, model_parts, len(archive) + layout.file_size)
     for code, name in {item.code: item.name for item in settings_list if item.code}.items():
         ApprovalStore(site).approve_code(code, archive, name)
-    print_proposal(response, as_json)
+    changes = list(dict.fromkeys(changes))
+    print_proposal(response | ({"changed_settings": changes} if continue_from else {}), as_json)
     if not as_json:
+        if changes:
+            print_line(f"The successor changes {'; '.join(changes)}.")
         for name in response["studies"]:
             print_line(f"This site's directory of the study is {site.studies_path / name}")
 

@@ -24,7 +24,7 @@ def collect_folds(
     """Without `round_number`, each fold has its newest round. Append the cause of each omission to `notes`."""
     site = reader.site
     try:
-        changed_keys = _compare_sweep(site)
+        changed_keys = compare_sweep(site)
     except (SwarmLedgerError, OSError) as error:
         if fold_key is not None:
             raise
@@ -60,7 +60,7 @@ def collect_folds(
     return Folds(fold_key, folds, [_create_cell(key, items) for key, items in values.items()])
 
 
-def _compare_sweep(site: Site) -> dict[str, set[str]]:
+def compare_sweep(site: Site) -> dict[str, set[str]]:
     """Return the settings in which each study of the sweep differs from that of `site`."""
     if not site.config.is_consortium_study:
         return {}

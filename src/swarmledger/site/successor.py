@@ -86,9 +86,12 @@ def inherit_spending(latest: StudyState, successor: Genesis) -> Genesis:
     return msgspec.structs.replace(successor, privacy_accounts=inherited)
 
 
-def check_successor_settings(earlier: Iterable[StudySettings], latest: StudyState, successor: StudyState) -> None:
+def check_successor_settings(
+    earlier: Iterable[StudySettings], latest: StudyState, successor: StudyState, swept_keys: Iterable[str] = ()
+) -> None:
     """Refuse to undo a `study set` with an `earlier` or default value, and to protect the sites' updates less.
 
+    `study.toml` also lacks the values of `swept_keys`, in which the predecessor differs from the rest of its sweep.
     The counts in effect also depend on the members, of which a successor usually has fewer.
     """
     values, defaults = map(_flatten_settings, (successor.settings, StudySettings(latest.settings.name)))
@@ -99,6 +102,7 @@ def check_successor_settings(earlier: Iterable[StudySettings], latest: StudyStat
         # A key that study.toml omits has this release's default, which may differ from the predecessor's.
         if values.get(change.key) in (change.predecessor_value, defaults.get(change.key))
     }
+    refused_keys.update(swept_keys)
     if latest.settings.secure_aggregation:
         refused_keys.add("secure_aggregation")
     changes = {change.key: change for change in list_setting_changes(latest.settings, successor.settings)}
