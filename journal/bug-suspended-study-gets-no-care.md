@@ -16,6 +16,6 @@ Found by models acting as testers of the operator's tools, of the consensus and 
 
 **Rejected.** Running each study every five minutes would read the newest model of 100 studies of 800 MB at 270 MB/s. The site's scrub instead has the rate of one running study. Keeping a checked peer for the usual 30 idle seconds would run all of a site's studies at once.
 
-**Cost.** MEASUREMENT
+**Cost.** A site with 100 finished studies of a tiny model answers after 1 s, has run them all after 8.4 to 8.8 s and 8 s of CPU time, and peaks at 99 MB (three starts on three shared cores). After a move, each study needs the members, and all have run after 122 s (one start). Each start also reads every final model once. A first version took 121 s for every start, because a peer counted itself as a member that is still downloading.
 
 **Tests.** `tests/consortium/test_suspended_studies.py`. `test_finished_study_is_suspended_resumes_on_demand_and_can_be_deleted` asserted that a restart does not run the study. It now asserts that the restart resumes no other member.

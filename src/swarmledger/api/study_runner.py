@@ -23,6 +23,7 @@ from swarmledger.api.log_format import STUDY_NAME
 from swarmledger.api.server import RouteOverrides
 from swarmledger.api.warnings import find_warnings
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.api.warnings.erasure import omit_final_notes
 from swarmledger.consortium.budget import Reservation, SiteBudget, StudyDisk, StudyUsage, estimate_reservation
 from swarmledger.consortium.consent import get_catalog, submit_operation
 from swarmledger.consortium.first_sums import (
@@ -365,9 +366,10 @@ class StudyRunner:
         configuration, idle_at, started_at = None, self._root.now, self._root.now
         while True:
             state, now = peer.history.state, self._root.now
-            if configuration != (configuration := (state.settings, len(state.members), state.is_finished)):
+            has_ended = state.is_finished or get_peer_state(peer) == "removed"
+            if configuration != (configuration := (state.settings, len(state.members), has_ended)):
                 reservation = estimate_reservation(peer.layout, state.settings, len(state.members))
-                self._usage.reservation = Reservation() if state.is_finished else reservation
+                self._usage.reservation = Reservation() if has_ended else reservation
             has_work = self._has_work(peer)
             idle_at = idle_at if has_work else now
             has_lasting_work = has_work and (now > idle_at + IDLE_SECONDS / 2 or not state.is_finished)
@@ -388,7 +390,7 @@ class StudyRunner:
                         self.get_summary(),
                         decision_count=len(state.decisions),
                         evaluator_keys=list(state.evaluators),
-                        warnings=find_warnings(create_view(peer)),
+                        warnings=omit_final_notes(find_warnings(create_view(peer))),
                     )
                     # A request from now on waits for the next peer.
                     self.peer, self._is_suspended = None, True

@@ -16,6 +16,7 @@ from swarmledger.api.hosting import PeerHost
 from swarmledger.api.study_checks import check_suspended_studies
 from swarmledger.api.study_runner import StudyRunner, StudySummary
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.api.warnings.erasure import omit_final_notes
 from swarmledger.consortium import views
 from swarmledger.consortium.budget import SiteBudget, StudyUsage, estimate_initial_reservation, measure_directory_bytes
 from swarmledger.consortium.consent import (
@@ -181,9 +182,8 @@ class StudySupervisor:
                 message = f"these studies have not run since the peer's start: {format_list(names)}; repeat the check"
                 return [Alert("not_voting", message, names)]
             await asyncio.sleep(_BUSY_POLL_SECONDS)
-        return self.find_study_warnings(
-            name for name, runner in self.runners.items() if runner.get_summary().state in ("finished", "removed")
-        )
+        names = [name for name, runner in self.runners.items() if runner.get_summary().state in ("finished", "removed")]
+        return omit_final_notes(self.find_study_warnings(names))
 
     async def _read_first_sum(self, path: Path) -> FirstSum:
         runner = self.runners.get(path.name)

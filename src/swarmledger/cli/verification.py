@@ -223,7 +223,8 @@ def _verify_directory(site: Site, study_id: str | None) -> dict[str, Any]:
         # A running peer may have pruned models since `reader` was opened.
         with SiteReader(site) as later_reader:
             missing_rounds = [item for item in missing_rounds if item in later_reader.history.retained.model_hashes]
-    if lost_rounds := reader.list_retained_rounds(set(reader.lost_hashes) - set(report.valid_hashes)):
+    lost_rounds = reader.list_retained_rounds(set(reader.lost_hashes) - set(report.valid_hashes))
+    if lost_rounds and not (site.path / DELETED_NAME).exists():
         problems.append(f"no member has the retained models of these rounds: {format_list(lost_rounds)}")
     return {
         "study_id": reader.history.state.study_id.hex(),

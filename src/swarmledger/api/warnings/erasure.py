@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from swarmledger.api.warnings import find_warnings
@@ -28,12 +29,12 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
         return CheckResult([])
     if peer.is_evaluator:
         # The members have all of its scores, and rely on none of its copies.
-        return CheckResult(find_warnings(create_view(peer)))
+        return CheckResult(_find_faults(create_view(peer)))
     started_at, timeout_seconds = peer.now, peer.replica.detector.timeout_seconds
     # Monitoring reads no copy, and must not fail while one member is still downloading the newest model.
     is_erasing = max_age_seconds < math.inf
     unsafe_ids: set[CopyId] = {*range(peer.history.state.round + 1), *peer.data.files.index.required_ids}
-    while not (alerts := find_warnings(view := create_view(peer))) and view.state_name != "removed":
+    while not (alerts := _find_faults(view := create_view(peer))) and view.state_name != "removed":
         is_verifying = False
         if is_erasing and view.state.members.keys == (view.key,):
             message = f"{view.name} is the only member; move its disk by a copy, and monitor it with --no-verify"
@@ -44,7 +45,7 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
             safe_ids, is_verifying = await peer.copy_survey.find_safe_copies(unsafe_ids, age_seconds, copy_count)
             if not (unsafe_ids := unsafe_ids - safe_ids):
                 score_alerts = await _check_decision_copies(peer, copy_count)
-                return CheckResult(find_warnings(create_view(peer)) or score_alerts)
+                return CheckResult(_find_faults(create_view(peer)) or score_alerts)
             alert = Alert(
                 "under_replicated",
                 f"too few members have confirmed {_describe_copies(view, unsafe_ids)}; erase no disk, and keep every "
@@ -54,6 +55,15 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
             return CheckResult([alert], is_verifying)
         await asyncio.sleep(RETRY_SECONDS)
     return CheckResult(alerts)
+
+
+def omit_final_notes(alerts: Iterable[Alert]) -> list[Alert]:
+    """Return the warnings of a finished study that an operator can still end. The others fail no check."""
+    return [alert for alert in alerts if alert.code != "withheld_tensors"]
+
+
+def _find_faults(view: PeerView) -> list[Alert]:
+    return omit_final_notes(find_warnings(view)) if view.state.is_finished else find_warnings(view)
 
 
 def _describe_copies(view: PeerView, copy_ids: set[CopyId]) -> str:
