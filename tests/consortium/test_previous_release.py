@@ -59,18 +59,25 @@ def restart_site(site, command, studies):
         )
 
 
-def wait_for_both_leaders(study, first_round):
-    """Return once each release has led a later round that merged updates of both."""
+def train_under_both_leaders(record):
+    """Return once each release has led two rounds that have a decision and updates of both releases.
 
-    def get_command(name):
-        return study.get_peer(name).site.command
-
-    def has_both_leaders():
-        entries = map(study[0].get_entry, range(first_round + 1, study.get_committed_round(study[:1]) + 1))
-        mixed = [entry for entry in entries if len({get_command(item["member"]) for item in entry["updates"]}) == 2]
-        return len({get_command(entry["leader"]) for entry in mixed}) == 2
-
-    wait_until(has_both_leaders, "a round under each release's leader")
+    A round that needed an election does not count, because another leader hides a message that the voters refuse.
+    """
+    study = record.study
+    commands = {peer.name: peer.site.command for peer in study.peers}
+    round_counts = dict.fromkeys(commands.values(), 0)
+    for index in range(60):
+        round_number = study.get_committed_round(study[:1]) + 1
+        record.submit_scores(study[:1], round_number - 1, f"round_{index}")
+        study.wait_for_round(round_number)
+        entry, election = study[0].get_entry(round_number), f"[{study[0].path.name}] leading round {round_number} in"
+        had_election = any(election in peer.log_path.read_text() for peer in study.peers)
+        if entry["decisions"] and len({commands[item["member"]] for item in entry["updates"]}) == 2:
+            round_counts[commands[entry["leader"]]] += not had_election
+        if min(round_counts.values()) >= 2:
+            return
+    pytest.fail(f"a release has led fewer than 2 of 60 rounds: {round_counts}")
 
 
 def publish_model(study, publisher, name, path):
@@ -134,11 +141,11 @@ def test_consortium_upgrades_from_the_previous_release_under_load(create_consort
     assert running[0].get_status()["code"]["is_approved"]
     restart_site(sites[0], NEW_COMMAND, training)
 
-    for study, first_round in [(study, study.get_committed_round()) for study in training]:
+    for study in training:
         records[study].submit_scores(study[:4], 2, "mixed")
         records[study].submit_statistic(study[:4], "mixed")
         approve_setting(study, "mixed")
-        wait_for_both_leaders(study, first_round)
+        train_under_both_leaders(records[study])
     records[finished].submit_scores(finished[:4], 3, "mixed")
     records[finished].submit_statistic(finished[:4], "mixed")
     publish_model(finished, finished[0], "from-new-site", tmp_path / "published.safetensors")

@@ -84,7 +84,11 @@ class ClientRecord:
         base, merged = (self._load_model(number) for number in (entry["round"] - 1, entry["round"]))
         peers = [self.study.get_peer(item["member"]) for item in entry["updates"]]
         updates = [compute_update(base, peer.name, entry["round"])["weight"] for peer in peers]
-        expected = np.average(updates, 0, [peer.sample_count for peer in peers]) if peers else base["weight"]
+        # A secure round that repeats updates changes their weights.
+        reported_counts = [item.get("reported_sample_count", item["sample_count"]) for item in entry["updates"]]
+        assert reported_counts == [peer.sample_count for peer in peers]
+        sample_counts = [item["sample_count"] for item in entry["updates"]]
+        expected = np.average(updates, 0, sample_counts) if peers else base["weight"]
         # A site's step has a standard deviation of 0.01, and a secure round rounds the merged step to 8 bits.
         tolerance = 1e-3 if entry["secure_aggregation"] else 1e-6
         np.testing.assert_allclose(merged["weight"], expected, 0, tolerance, err_msg=f"round {entry['round']}")
