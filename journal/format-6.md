@@ -28,9 +28,9 @@ Nothing here is built. The plan comes from reading the code after the first fixe
 - A key that the consortium has removed or replaced stays a voter of a finished study. The study loses its majority as sites leave or change keys, a new key never gets it, and "Replace a disk" counts the old key. The members now ignore such a key, but each by its own copy of the consortium's ledger.
 - An open statistic waits forever for a removed site, and blocks the same statistic under a new name.
 - Once its log of decisions is full, a finished study takes no more scores.
-- Retention cannot change after the finish, so a standalone study cannot delete the models of a site that has withdrawn its consent.
+- No change drops single models, and retention cannot change after the finish. So after a withdrawn consent, a running study also drops unaffected models, and each site of a finished standalone study must delete files by hand.
 
-**Rule.** The finish ends the merges, not the log. A *closing entry* has no updates and no revert, and repeats the model. It may remove or replace members, set `retention.*`, apply an upgrade, or only end the round's decisions. It admits no new site, and changes no other setting. The state records `final_round`, which `status`, `export`, `log` and the trainers use instead of the last entry's round. `RecordFinish` may then replace `final_keys`, from a later round of the study.
+**Rule.** The finish ends the merges, not the log. A *closing entry* has no updates and no revert, and repeats the model. It may remove or replace members, set `retention.*`, drop models by their hashes with the new change `DropModels`, apply an upgrade, or only end the round's decisions. It admits no new site, and changes no other setting. The state records `final_round`, which `status`, `export`, `log` and the trainers use instead of the last entry's round. `RecordFinish` may then replace `final_keys`, from a later round of the study.
 
 The change of the members keeps its protocol and its check of the copies. Changing members in a decision was rejected, because it would be a second protocol for reconfiguration.
 
