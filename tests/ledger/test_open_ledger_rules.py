@@ -1,0 +1,74 @@
+"""Known issues of the ledger's rules. Each test states the right behavior."""
+
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from swarmledger.ledger.commands.model_records import RetractModel
+from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.governance import ReplaceMember
+from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
+from swarmledger.protocol import attestations
+from swarmledger.replica.actions import ValidateValue
+from tests.ledger import test_signature_checks
+from tests.ledger.builders import Study
+from tests.ledger.test_keep_best import commit_rounds, find_best_round
+from tests.ledger.test_outlier_gaps import TRAINED, create_updates
+from tests.ledger.test_published_models import PUBLICATION
+from tests.ledger.test_retention import KEEP_BEST, commit_round
+from tests.ledger.test_signature_checks import attest_updates, perform_action
+
+UNICODE_15_CHARACTER = "\U0001fa77"
+
+large_study = test_signature_checks.large_study
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only keeping every model covers every late score")
+def test_model_that_a_late_score_makes_the_best_is_retained():
+    study = Study(2, retention={"keep_best": KEEP_BEST})
+    commit_round(study, 0.7, 0.7)
+    commit_round(study, 0.9, 0.9)
+    commit_rounds(study, SCORE_TIMEOUT_MERGES, 0.5, 0.5)
+    evaluations = tuple(study.create_evaluation(index, 0, auc=1.0) for index in range(2))
+    commit_round(study, 0.5, 0.5, evaluations=evaluations)
+    assert find_best_round(study) in study.history.retained.model_hashes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a publication has its publisher's key, not its site ID")
+def test_other_member_cannot_retract_a_model_after_a_replacement_of_the_publishers_key():
+    study = Study(3)
+    study.commit_operation([2], PUBLICATION)
+    name = study.records[2].name
+    study.commit_change(ReplaceMember(name, study.keys[2], replace(study.records[3], name=name)))
+    expected = study.state.command_state.published_models
+    study.commit_operation([1], RetractModel(PUBLICATION.name))
+    assert study.state.command_state.published_models == expected
+
+
+@pytest.mark.xfail(
+    not UNICODE_15_CHARACTER.isprintable(),
+    strict=True,
+    raises=LedgerError,
+    reason="check_name follows the interpreter's Unicode version",
+)
+def test_name_that_python_3_12_commits_is_valid_under_every_python():
+    Study().commit_operation([0], replace(PUBLICATION, name=f"baseline {UNICODE_15_CHARACTER}"))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the default limit is 1,000 median distances")
+def test_update_with_500_times_the_median_distance_is_not_merged_by_default():
+    study = Study(5)
+    diverged = TRAINED | {name: 500 * TRAINED[name] for name in ("distance", "matrix_distance")}
+    with pytest.raises(LedgerError, match="exactly the outliers"):
+        study.commit_entry(study.create_entry(create_updates(study, [TRAINED] * 4 + [diverged])))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a voter trusts two attestations of a group")
+def test_two_faulty_attesters_get_no_invalid_signature_accepted(large_study):
+    study, valid_updates = large_study
+    updates = [replace(valid_updates[0], sample_count=101), *valid_updates[1:]]
+    with mock.patch.object(attestations, "verify_record", return_value=True):
+        selected = attestations.select_attestations(attest_updates(study, updates))
+    with pytest.raises(LedgerError, match="has an invalid signature"):
+        perform_action(ValidateValue(study.state, study.create_entry(updates), selected), study.keys[0])

@@ -1,0 +1,214 @@
+"""Known issues of slow disks, links and trainers, and of returning peers. Each test states the right behavior."""
+
+import asyncio
+import errno
+import hashlib
+
+import pytest
+import safetensors.numpy
+
+from simulator.reference import create_model
+from simulator.trainer import Trainer
+from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.ledger.governance import AddEvaluator, RemoveEvaluator, RemoveMember
+from swarmledger.ledger.shared_files import FileId
+from swarmledger.peer.evaluations import submit_evaluation
+from swarmledger.peer.published_models import get_published_model, publish_model
+from swarmledger.peer.queries import get_latest_round
+from swarmledger.peer.submission import submit_update
+from swarmledger.peer.view import create_view, get_peer_state
+from swarmledger.round.secure.backup import MaskedSumBackup
+from swarmledger.storage.vote_witness import WitnessDirectory
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    get_latest_entry,
+    isolate_site,
+    wait_for_full_round,
+    wait_for_more_rounds,
+    wait_for_phase,
+    wait_until,
+)
+from tests.simulator.test_evaluators import admit_evaluator, retry_request
+from tests.simulator.test_proposal_requests import propose_at_sites, send_request, set_rate, start_joiner
+from tests.simulator.test_stalled_majority import get_warnings
+
+PARAMETER_COUNT = 50_000
+MODEL_BYTES = 4 * PARAMETER_COUNT
+
+
+def get_exclusion_reason(study, site):
+    return dict(get_latest_entry(study).excluded).get(study.checker.state.members.indices[site.key])
+
+
+def set_training_seconds(monkeypatch, get_seconds):
+    monkeypatch.setattr(Trainer, "_draw_training_seconds", lambda trainer: get_seconds(trainer._site))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk's probe does not write to the witness")
+def test_member_whose_vote_witness_is_read_only_counts_as_no_voter(tmp_path, monkeypatch):
+    async def run_scenario(study):
+        def refuse_write(witness, token):
+            raise OSError(errno.EROFS, "Read-only file system")
+
+        observer, site, _ = study.sites
+        study.set_vote_witness(site, tmp_path)
+        await wait_for_more_rounds(study, 2)
+        monkeypatch.setattr(WitnessDirectory, "advance_record", refuse_write)
+        await asyncio.sleep(60)
+        assert create_view(observer.peer).quorum_margin == 0 and "disk_stalled" in get_warnings(site)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the writes of a masked sum do not count as progress")
+def test_secure_round_waits_for_disks_that_save_the_masked_sums_slowly(monkeypatch):
+    """Each disk writes one chunk per second. The model has 80 chunks."""
+    write_chunks = MaskedSumBackup._write_chunks
+
+    async def write_slowly(backup, writer, chunks, indices):
+        for index in indices:
+            await asyncio.sleep(1)
+            if not await write_chunks(backup, writer, chunks, [index]):
+                return False
+        return True
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1, timeout_seconds=150)
+        assert len(get_latest_entry(study).updates) == 3
+
+    monkeypatch.setattr(MaskedSumBackup, "_write_chunks", write_slowly)
+    assert_scenario_passes(run_scenario, 3, parameter_count=20_000, secure_aggregation=True)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an announced update without chunks counts as withheld")
+def test_one_stalled_request_of_a_trainer_costs_only_its_round(monkeypatch):
+    async def run_scenario(study):
+        site, stalled_rounds = study.sites[3], set()
+
+        async def submit_stalled_update(peer, request, body):
+            async def iterate_body():
+                content = b"".join([block async for block in body])
+                yield content[:500]
+                if peer is site.peer and request.round in stalled_rounds:
+                    await study.wait_until(lambda: study.checker.state.round >= request.round)
+                yield content[500:]
+
+            return await submit_update(peer, request, iterate_body())
+
+        monkeypatch.setattr("simulator.trainer.submit_update", submit_stalled_update)
+        set_training_seconds(
+            monkeypatch, lambda item: 5 if item is site and study.checker.state.round + 1 not in stalled_rounds else 0.1
+        )
+        for item in study.sites:
+            study.fabric.set_bandwidth(item.host, MODEL_BYTES / 5)
+        # A stall has this effect only if the leader moves all of the site's chunks.
+        for _ in range(8):
+            await wait_for_more_rounds(study, 1, 300)
+            stalled_rounds.add(study.checker.state.round + 1)
+            await wait_for_more_rounds(study, 3, 300)
+            assert get_exclusion_reason(study, site) is None
+
+    settings = {"close_early": True, "round_interval_seconds": 20.0}
+    assert_scenario_passes(run_scenario, 5, parameter_count=PARAMETER_COUNT, **settings)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reason follows the status when the entry is built")
+def test_outage_during_the_seal_is_not_recorded_as_a_missed_deadline(monkeypatch):
+    async def run_scenario(study):
+        set_training_seconds(monkeypatch, lambda _: 20)
+        await wait_for_full_round(study)
+        site = next(item for item in study.sites if item.key != study.checker.state.next_leader)
+        await asyncio.sleep(1)
+        set_training_seconds(monkeypatch, lambda _: 0.1)
+        study.restart_trainer(site)
+        for item in study.sites:
+            study.fabric.set_bandwidth(item.host, MODEL_BYTES / 50)
+        await asyncio.sleep(1)
+        site.process.is_paused = True
+        await wait_for_phase(study, "sealed")
+        study.loop.resume_process(site.process)
+        await wait_for_more_rounds(study, 1, 300)
+        assert get_exclusion_reason(study, site) is not ExclusionReason.DEADLINE_MISSED
+
+    settings = {"close_early": True, "round_interval_seconds": 600.0}
+    assert_scenario_passes(run_scenario, 5, parameter_count=PARAMETER_COUNT, **settings)
+
+
+def limit_links(study, sites, model_seconds):
+    """Stop the trainers of `sites`, and make their download of one model take at least `model_seconds`."""
+    for site in sites:
+        site.trainer_task.cancel()
+        study.fabric.set_bandwidth(site.host, MODEL_BYTES / model_seconds)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entry is proposed before a majority has its model")
+@pytest.mark.parametrize("request_kind", ["approval", "latest_round"])
+def test_request_succeeds_while_a_slow_majority_downloads_the_proposed_model(request_kind):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = next(site for site in study.sites if site.key == study.checker.state.next_leader)
+        limit_links(study, [site for site in study.sites if site is not leader][1:], 200)
+        await wait_for_phase(study, "proposed", 600)
+        await asyncio.sleep(1)
+        if request_kind == "approval":
+            (response,) = await propose_at_sites(study, [leader], set_rate(1))
+        else:
+            response = await send_request(study, leader, get_latest_round)
+        assert response.get("state") not in ("no_quorum", "recovering")
+
+    assert_scenario_passes(run_scenario, 4, parameter_count=PARAMETER_COUNT, min_updates=2, round_interval_seconds=30.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for the next majority's copies has a timeout")
+def test_removal_is_applied_although_a_majority_needs_several_intervals_for_a_model():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leaver = study.sites[-1]
+        await propose_at_sites(study, study.sites[:3], RemoveMember(leaver.name, leaver.key))
+        limit_links(study, study.sites[2:], 60)
+        await wait_for_more_rounds(study, 1, 400)
+        assert get_latest_entry(study).updates
+        assert leaver not in study.members
+
+    # The slow sites have no address, so they neither lead nor own chunks.
+    assert_scenario_passes(run_scenario, 5, 0, PARAMETER_COUNT, outbound_only_indices=(2, 3, 4), min_updates=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished study counts as caught up at its start")
+def test_returning_member_of_a_finished_study_does_not_deny_a_published_model():
+    async def run_scenario(study):
+        publisher, _, site = study.sites
+        await wait_until(study, lambda: site.peer and site.peer.history.state.is_finished, "the finish")
+        site.stop_process(loses_power=False)
+        content = safetensors.numpy.save(create_model(study.schedule.parameter_count))
+
+        async def iterate_blocks():
+            yield content
+
+        file_id = FileId(hashlib.sha256(content).digest(), len(content))
+        await retry_request(study, publisher, lambda peer: publish_model(peer, "baseline", file_id, iterate_blocks()))
+        isolate_site(study, site)
+        study.start_site(site)
+        await asyncio.sleep(1)
+        assert await send_request(study, site, get_published_model, "baseline") != {"state": "not_found"}
+
+    assert_scenario_passes(run_scenario, 3, max_rounds=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own log ends with its removal")
+def test_readmitted_evaluator_is_not_refused_as_a_non_member_before_it_has_caught_up():
+    async def run_scenario(study):
+        members, evaluator = await admit_evaluator(study)
+        start_joiner(study, evaluator)
+        await retry_request(study, evaluator, submit_evaluation, 1, 40, {"auc": 0.5})
+        await propose_at_sites(study, members, RemoveEvaluator(evaluator.name, evaluator.key))
+        await wait_until(study, lambda: get_peer_state(evaluator.peer) == "removed", "the removal")
+        evaluator.stop_process(loses_power=False)
+        await propose_at_sites(study, members, AddEvaluator(evaluator.member))
+        isolate_site(study, evaluator)
+        study.start_site(evaluator)
+        await asyncio.sleep(1)
+        assert await send_request(study, evaluator, submit_evaluation, 1, 40, {"auc": 0.6}) != {"state": "not_member"}
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1)
