@@ -15,6 +15,6 @@
 
 **Failed attempts.** Without the shares, two fast sites used up each other's limit in 0.1 s, and the slow site of `tests/faults/test_uneven_links.py` stayed unmeasured. Comparing the unacknowledged bytes with the pace times the round trip took one reply in flight for a queue. With 80 ms, an upload of 13 s then still took 64 to 586 s. The pacer now compares them with the replies of the last round trip.
 
-**Cost.** In the link model of `tests/peer/test_pacer.py`, an upload of 10 s has the same duration and queue as before at a correct estimate. At a thousandth of the rate it takes 13 to 22 s instead of over two hours. If the estimate is a fifth too low, the longest queue on a path of 80 ms grows from 0.03 to 0.11 s. A peer may answer three model sizes of padding in a round instead of two. A site whose probe fails has no upload time in its first `seconds_left`.
+**Cost.** In the link model of `tests/peer/test_pacer.py`, an upload of 10 s has the same duration and queue as before at a correct estimate. At a thousandth of the rate it takes 13 to 22 s instead of over two hours. If the estimate is a fifth too low, the longest queue on a path of 80 ms grows from 0.03 to 0.11 s. A peer may answer three model sizes of padding in a round instead of two. A site whose probe [fails three times](bug-interrupted-probe-excludes-a-slow-site.md) has no upload time in its first `seconds_left`.
 
 **Tests.** `tests/peer/test_link_probe.py`, and the last tests of `tests/peer/test_pacer.py` and `tests/peer/test_bandwidth.py`.

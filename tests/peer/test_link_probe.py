@@ -16,8 +16,11 @@ MODEL_BYTES = 10**8
 KEYS = [b"a", b"b", b"c", b"d"]
 
 
-def measure_link(refusal_times=(), outage=(0.0, 0.0), slow_keys=(), needed_at=math.inf):
-    """Return the recorded rate. The first neighbors refuse from `refusal_times` on. Heartbeats always arrive."""
+def measure_link(refusal_times=(), outage=(0.0, 0.0), slow_keys=(), needed_at=math.inf, retry_keys=None):
+    """Return the recorded rate. The first neighbors refuse from `refusal_times` on. Heartbeats always arrive.
+
+    Each attempt after the first has the neighbors `retry_keys`, or all of them.
+    """
     bandwidth, traffic = BandwidthEstimator(MODEL_BYTES), SimpleNamespace(remote_bytes_received=0)
 
     async def run_probe():
@@ -41,7 +44,9 @@ def measure_link(refusal_times=(), outage=(0.0, 0.0), slow_keys=(), needed_at=ma
 
         heartbeats = asyncio.create_task(receive_heartbeats())
         probe = LinkProbe(SimpleNamespace(call=call_neighbor), traffic, bandwidth, MODEL_BYTES)
-        await probe.measure_link(KEYS, 30.0, lambda: loop.time() - started_at >= needed_at)
+        for keys in (KEYS, retry_keys or KEYS, retry_keys or KEYS):
+            if probe.is_pending:
+                await probe.measure_link(keys, 30.0, lambda: loop.time() - started_at >= needed_at)
         heartbeats.cancel()
         assert not probe.is_pending
 
@@ -65,9 +70,21 @@ def test_probe_measures_a_busy_link(conditions):
         pytest.param({"refusal_times": [0.5] * 4}, id="refused_after_a_start"),
         pytest.param({"refusal_times": [0] * 3, "slow_keys": KEYS[3:]}, id="only_a_slow_neighbor_answers"),
         pytest.param({"outage": (1.0, 100.0)}, id="outage_until_the_end"),
-        pytest.param({"outage": (1.0, 2.9)}, id="outage_until_just_before_the_end"),
+        pytest.param({"outage": (1.0, 2.9), "needed_at": 3.1}, id="outage_until_just_before_the_end"),
         pytest.param({"slow_keys": KEYS, "needed_at": 0.0}, id="submission_before_the_first_reply"),
     ],
 )
 def test_interrupted_probe_leaves_the_link_unmeasured(conditions):
     assert measure_link(**conditions) is None
+
+
+@pytest.mark.parametrize(
+    "conditions",
+    [
+        pytest.param({"refusal_times": [0.5] * 2, "retry_keys": KEYS[2:]}, id="half_of_the_neighbors_stop"),
+        pytest.param({"outage": (1.0, 2.9)}, id="outage_in_the_first_attempt"),
+        pytest.param({"outage": (1.0, 6.0)}, id="outage_in_two_attempts"),
+    ],
+)
+def test_interrupted_probe_is_repeated(conditions):
+    assert measure_link(**conditions) == pytest.approx(LINK_RATE, rel=0.15)

@@ -4,8 +4,8 @@ The peer exchanges padding with its neighbors. Every request is as large as its 
 of the slower direction, even while the neighbors probe this peer. A request grows only while its replies are prompt,
 so a probe floods neither this link nor a slower neighbor's.
 
-Only a time in which padding has kept arriving measures the link. After refusals or an outage it stays unmeasured, and
-so unpaced, until a round's transfers measure it.
+Only a time in which padding has kept arriving measures the link. After refusals, a neighbor's restart or an outage, the
+probe is repeated. If the last attempt fails too, the link stays unmeasured, and so unpaced, until a round measures it.
 """
 
 import asyncio
@@ -24,6 +24,9 @@ from swarmledger.transport.rpc import Rpc, RpcError
 
 # In model sizes. Where hundreds of peers start together, the first ones would answer every neighbor's whole probe.
 _MAX_SERVED_MODELS_PER_ROUND = 2
+_MAX_ATTEMPT_COUNT = 3
+# A neighbor that is shutting down fails requests before its link closes.
+_RETRY_SECONDS = 0.25
 
 
 class LinkProbe:
@@ -37,7 +40,7 @@ class LinkProbe:
         self._model_bytes = model_bytes
         self._served_byte_counts = collections.Counter[Key]()
         self._reply_times: list[float] = []
-        self._failed_stream_count = 0
+        self._failed_stream_count = self._attempt_count = 0
         self._get_time = asyncio.get_running_loop().time
 
     def open_round(self) -> None:
@@ -53,7 +56,12 @@ class LinkProbe:
         return request.padding
 
     async def measure_link(self, keys: list[Key], grace_seconds: float, is_link_needed: Callable[[], bool]) -> None:
-        """Probe against `keys`, for at most the grace period of an upload."""
+        """Probe against `keys`, for at most the grace period of an upload.
+
+        While `is_pending` stays true, the caller repeats this with the neighbors that it has then.
+        """
+        self._attempt_count += 1
+        is_retry_needed = False
         stream_keys = [keys[index % len(keys)] for index in range(max(len(keys), tuning.PROBE_STREAM_COUNT))]
 
         def is_interrupted() -> bool:
@@ -64,8 +72,11 @@ class LinkProbe:
             await run_until_first(
                 self._sample_rate(grace_seconds, is_interrupted), *map(self._exchange_padding, stream_keys)
             )
+            if self.is_pending and self._attempt_count < _MAX_ATTEMPT_COUNT:
+                await asyncio.sleep(_RETRY_SECONDS)
+                is_retry_needed = not is_link_needed()
         finally:
-            self.is_pending = False
+            self.is_pending = is_retry_needed
             self._reply_times, self._failed_stream_count = [], 0
 
     async def _sample_rate(self, grace_seconds: float, is_interrupted: Callable[[], bool]) -> None:
