@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from swarmledger import tuning
+from swarmledger.merge import checksums, native
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import SchemaError, TensorSpec
@@ -23,8 +24,9 @@ CHUNKS = [DATA[offset : offset + LAYOUT.chunk_size] for offset in range(0, len(D
 PART_BYTES = 3001
 
 
-@pytest.fixture
-def runtime(monkeypatch):
+@pytest.fixture(params=[True, False], ids=["default", "without_native_module"])
+def runtime(monkeypatch, request):
+    monkeypatch.setattr(native, "HAS_BATCH_IO", native.HAS_BATCH_IO and request.param)
     monkeypatch.setattr(tuning, "INLINE_WORK_BYTES", 0)
     runtime = ThreadRuntime()
     yield runtime
@@ -123,3 +125,13 @@ def test_value_that_a_flip_makes_invalid_is_no_error_of_the_trainer(runtime):
 
     with pytest.raises(ChangedBlockError):
         run_blocks(runtime, encode_chunks, change_first_part)
+
+
+def test_numpy_checksum_covers_only_the_first_part(runtime, monkeypatch):
+    """It would take most of a submission's time, and block the event loop."""
+    byte_counts, compute_checksum = [], checksums._compute_checksum
+    monkeypatch.setattr(
+        checksums, "_compute_checksum", lambda data: byte_counts.append(len(data)) or compute_checksum(data)
+    )
+    assert run_blocks(runtime, len) == hashlib.sha256(DATA).digest()
+    assert sum(byte_counts) <= PART_BYTES

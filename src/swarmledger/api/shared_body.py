@@ -49,9 +49,9 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
         if self._offset == self._byte_count:
             return Block([], [])
         shared_data, stated_checksum = self._channel.receive_block(self._offset, self._byte_count - self._offset)
-        block = copy_block(shared_data)
+        block, checksum = copy_block(shared_data)
         self._channel.release_slot()
-        if block.checksums != [stated_checksum]:
+        if checksum != stated_checksum:
             raise RequestError("upload_interrupted", "the update in shared memory has a bad block")
         self._offset += len(block.parts[0])
         return block

@@ -21,6 +21,7 @@ from typing import Any, NamedTuple, TypeAlias
 from swarmledger.errors import TransientError
 from swarmledger.merge import native
 from swarmledger.merge.checksums import compute_checksums
+from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.reorder import ChunkSplitter, Piece
 from swarmledger.merge.schema import Buffer
 from swarmledger.merge.sha256 import Sha256
@@ -34,7 +35,7 @@ _MIN_UNHASHED_BLOCK_COUNT = 4
 
 
 class Block(NamedTuple):
-    """Consecutive parts of an update, which never change, and the result of `compute_checksums` at their arrival."""
+    """Consecutive parts of an update, which never change, and their checksums at their arrival."""
 
     parts: list[Buffer]
     checksums: list[bytes]
@@ -97,7 +98,7 @@ class BlockPipeline:
         encode_chunks: Callable[[dict[int, Buffer]], None],
     ) -> None:
         self._source = source
-        self._first_block = copy_block(first_data) if first_data else Block([], [])
+        self._first_block = copy_block(first_data)[0] if first_data else Block([], [])
         self._errors: list[Exception] = []
         self._hashed_blocks = collections.deque[Block]()
         """Each block whose checksums are still to be compared after its hash."""
@@ -185,7 +186,7 @@ class BlockPipeline:
                 return None
             pieces: list[Piece] = []
             chunks = dict(item for part in block.parts for item in self._splitter.feed(part, pieces))
-            for piece, checksum in zip(pieces, compute_checksums([piece.data for piece in pieces]), strict=True):
+            for piece, checksum in zip(pieces, _compute_part_checksums([piece.data for piece in pieces]), strict=True):
                 byte_range = slice(piece.chunk_offset, piece.chunk_offset + len(piece.data))
                 self._piece_checksums.setdefault(piece.chunk_index, []).append((byte_range, checksum))
             # The comparison after the hash also proves that the pieces' checksums are those of the received bytes.
@@ -193,15 +194,21 @@ class BlockPipeline:
             return block, chunks
 
 
-def copy_block(data: Buffer) -> Block:
+def copy_block(data: Buffer) -> tuple[Block, bytes]:
+    """Also return the copy's result of `compute_checksums`, which is the same with and without the native module."""
     if native.HAS_BATCH_IO:
         copy, *_, checksum = native.batch.copy_and_sum(data)
-        return Block([copy], [checksum])
-    return Block([copy := bytearray(data)], compute_checksums([copy]))
+        return Block([copy], [checksum]), checksum
+    return Block([copy := bytearray(data)], _compute_part_checksums([copy])), compute_checksums([copy])[0]
+
+
+def _compute_part_checksums(buffers: list[Buffer]) -> list[bytes]:
+    """Without the native module, a digest is several times as fast as a checksum."""
+    return compute_checksums(buffers) if native.HAS_BATCH_IO else hash_chunks(buffers)
 
 
 def _verify_checksums(buffers: list[Buffer], expected_checksums: list[bytes]) -> None:
-    for data, checksum, expected in zip(buffers, compute_checksums(buffers), expected_checksums, strict=True):
+    for data, checksum, expected in zip(buffers, _compute_part_checksums(buffers), expected_checksums, strict=True):
         if checksum != expected:
             raise ChangedBlockError(
                 f"{len(data)} bytes of the update have the checksum {checksum.hex()}, expected {expected.hex()}"
@@ -218,7 +225,7 @@ async def read_blocks(body: AsyncIterator[Buffer], min_byte_count: int) -> Async
     block, byte_count = Block([], []), 0
     async for data in body:
         block.parts.append(data)
-        block.checksums.extend(compute_checksums([data]))
+        block.checksums.extend(_compute_part_checksums([data]))
         byte_count += len(data)
         if byte_count >= min_byte_count:
             yield block
