@@ -10,7 +10,9 @@ from simulator.study import Study
 from swarmledger.ledger.genesis import StudyOrigin
 from swarmledger.ledger.governance import AddMember, SetLifecycle, SetSettings
 from swarmledger.peer.approvals import list_proposals
+from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.peer.view import create_view
+from swarmledger.protocol.reports import TrainerState
 from tests.simulator.scenarios import assert_scenario_passes, wait_until
 from tests.simulator.test_model_handover import start_join
 
@@ -56,6 +58,23 @@ def test_late_approvals_that_a_merge_needs_share_one_entry(settings, first_train
         assert await count_merges(study, study.sites[first_trainer_index:]) == 2
 
     assert_scenario_passes(run_scenario, 3, joiner_count=2, max_rounds=3, min_updates=3, **settings)
+
+
+@pytest.mark.parametrize("is_joiner_ended", [False, True])
+def test_late_site_needs_no_running_trainer_if_the_members_have_ended_their_training(is_joiner_ended, monkeypatch):
+    async def run_scenario(study):
+        # An agent starts no trainer before its site's admission.
+        ended_sites = study.sites if is_joiner_ended else study.sites[:2]
+        get_state = TrainerTracker.state.fget
+        state = property(
+            lambda item: TrainerState.ENDED if study.get_current_site() in ended_sites else get_state(item)
+        )
+        monkeypatch.setattr(TrainerTracker, "state", state)
+        await approve_late(study, study.sites[2:])
+        await asyncio.sleep(30)
+        assert (study.members == study.sites) == (not is_joiner_ended) == bool(study.checker.state.round)
+
+    assert_scenario_passes(run_scenario, 2, joiner_count=1, max_rounds=3, min_updates=1)
 
 
 def test_another_change_admits_a_late_site_to_a_paused_study():

@@ -44,8 +44,14 @@ class LateAdmissions:
             return True
         if len(state.members) < required_count:
             return False
+        # An agent starts no trainer before its site's admission, so the members' declarations count too.
+        online = self._detector.online
+        idle_keys = {key for key, seen in online.items() if seen.status.trainer_state is not TrainerState.TRAINING}
+        trainer_count = len(set(state.members.keys) - idle_keys)
+        next_trainer_count = len(set(changes.configuration.members.keys) - idle_keys)
+        may_need_sites = _has_trainer(online) or trainer_count < state.min_updates <= next_trainer_count
         # The members' other trainers get time to start and to submit, before the round counts as needing more sites.
-        self._trainer_seen_at = (self._trainer_seen_at or now) if _has_trainer(self._detector.online) else None
+        self._trainer_seen_at = (self._trainer_seen_at or now) if may_need_sites else None
         min_seconds = tuning.ROUND_STALL_TIMEOUTS * self._detector.timeout_seconds
         wait_seconds = max(2 * state.settings.round_interval_seconds, min_seconds)
         return not is_stalled or now < (self._trainer_seen_at or now) + wait_seconds
