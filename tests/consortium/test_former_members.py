@@ -1,5 +1,7 @@
 """Removals and key replacements in the consortium neither stop a study nor leave a key with rights in it."""
 
+import shutil
+
 import numpy as np
 import pytest
 import safetensors.numpy
@@ -60,8 +62,8 @@ def test_round_does_not_wait_for_the_update_of_a_removed_site(create_consortium)
     assert reasons == {study[3].name: "update_refused"}
 
 
-def test_accepted_model_loss_reaches_the_studies(create_consortium):
-    consortium = create_consortium(3)
+def create_study_with_lost_model(consortium):
+    """Stop the third site, which has the only copy of a retained model."""
     study = consortium.create_study("study")
     study.start_trainers()
     model_hash = study[0].get_entry(wait_until(lambda: study[0].get_status()["last_merged_round"]))["model_hash"]
@@ -71,8 +73,92 @@ def test_accepted_model_loss_reaches_the_studies(create_consortium):
     for peer in study[:2]:
         (peer.path / "data" / "models" / f"{model_hash}.safetensors").unlink(missing_ok=True)
     consortium.start(consortium[:2])
+    return study
+
+
+def test_accepted_model_loss_reaches_the_studies(create_consortium):
+    study = create_study_with_lost_model(consortium := create_consortium(3))
     request_change(consortium[:2], type="remove", member=study[2].name, accept_model_loss=True)
     wait_for_members(study[0], study[:2])
+
+
+def test_study_accepts_the_model_loss_of_a_replaced_key(create_consortium):
+    study = create_study_with_lost_model(consortium := create_consortium(3))
+    wait_until(lambda: all(site.get_status()["voting"] for site in consortium[:2]), "the votes")
+    newcomer = replace_key(consortium, consortium[2], consortium[:2])
+    for peer in study[:2]:
+        wait_until(lambda peer=peer: "--accept-model-loss" in str(peer.request("GET", "/v1/proposals")), "the deferral")
+    for peer in study[:2]:
+        run_command("member", "remove", peer.path, newcomer.name, "--accept-model-loss")
+    wait_until(lambda: consortium.get_states(newcomer)["study"] == "ready", "the admission of the new key")
+
+
+def test_disk_check_counts_no_copy_of_a_removed_site(create_consortium):
+    consortium = create_consortium(3)
+    study = consortium.create_study("study", max_rounds=1, **MANUAL_ROUNDS)
+    merge_updates(study, study.peers)
+    wait_until(lambda: run_command("status", study[0].path, "--check", check=False).returncode == 0, "the first check")
+    apply_change(consortium, consortium[:2], "remove", study[2].name)
+    consortium[2].wait_for_state("removed")
+    wait_for_members(consortium[0], consortium[:2])
+    result = run_command("status", study[0].path, "--check", check=False)
+    assert result.returncode == 1
+    assert "too few members have confirmed the entries and retained models" in result.stdout + result.stderr
+
+
+def test_new_key_approves_no_study_that_the_old_key_has_declined(create_consortium):
+    consortium = create_consortium(4)
+    proposal_id = consortium.propose_study("declined")
+    run_command("proposal", "withdraw", consortium[3].path, proposal_id)
+    consortium.approve_proposal(proposal_id, consortium[1:3])
+    newcomer = replace_key(consortium, consortium[3], consortium[:3])
+    newcomer.stop()
+    consortium.trust_proposer(consortium[0], [newcomer])
+    newcomer.start()
+    # A site handles the proposals in their order.
+    consortium.propose_study("later")
+    wait_until(lambda: consortium.get_states(newcomer).get("later") == "proposed", "the automatic approval")
+    assert consortium.get_states(newcomer)["declined"] == "invited"
+
+
+def test_site_joins_a_sweep_after_the_draft_of_a_deleted_fold_is_lost(create_consortium):
+    consortium = create_consortium(4)
+    proposal_id = consortium.propose_study("cv", "--sweep", "training.fold=0,1", start_paused=True)
+    consortium.approve_proposal(proposal_id, consortium[1:3])
+    founders = consortium[:3]
+    deleted_study, study = (consortium.get_study(name, founders) for name in ("cv-0", "cv-1"))
+    request_change(deleted_study[:2], type="finish")
+    for peer in deleted_study[:2]:
+        wait_until(lambda peer=peer: run_command("study", "delete", peer.path, check=False).returncode == 0)
+    for site, peer in zip(founders, deleted_study, strict=True):
+        wait_until(lambda site=site: consortium.get_states(site)["cv-0"] == "deleted", "the deletion")
+        site.stop()
+        shutil.rmtree(peer.path)
+        site.start()
+        wait_until(lambda site=site: site.get_status()["voting"], "the vote")
+    (proposal,) = run_json_command("proposal", "list", consortium[3].path)["proposals"]
+    assert [item["settings"]["name"] for item in proposal["change"]["studies"]] == ["cv-1"]
+    consortium.approve_proposal(proposal_id, consortium[3:])
+    wait_for_members(study[0], consortium)
+
+
+def test_new_key_is_removed_in_the_fold_that_its_site_has_left(create_consortium):
+    consortium = create_consortium(4)
+    proposal_id = consortium.propose_study("cv", "--sweep", "training.fold=0,1", start_paused=True)
+    consortium.approve_proposal(proposal_id, consortium[1:])
+    study = consortium.get_study("cv-0")
+    request_change(study[3:], type="remove", member=study[3].name)
+    wait_for_members(study[0], study[:3])
+    newcomer = replace_key(consortium, consortium[3], consortium[:3])
+    wait_until(lambda: consortium.get_states(newcomer) == {"cv-0": "removed", "cv-1": "paused"}, "the final states")
+    wait_until(lambda: run_command("status", newcomer.path, "--check", check=False).returncode == 0, "the check")
+    assert not [warning for warning in newcomer.get_status()["warnings"] if "cv-0" in warning]
+
+    members = run_json_command("member", "list", newcomer.path)["members"]
+    site_id = next(member["site_id"] for member in members if member["name"] == newcomer.name)
+    for peer in study[:2]:
+        run_command("member", "add", peer.path, newcomer.path / "member.json", "--site-id", site_id)
+    wait_until(lambda: consortium.get_states(newcomer)["cv-0"] == "paused", "the readmission")
 
 
 def test_removed_site_gets_no_later_model_and_changes_no_score_of_a_finished_study(create_consortium, tmp_path):
@@ -126,3 +212,23 @@ def test_renamed_founder_of_a_successor_keeps_its_spending(create_consortium):
     consortium.approve_proposal(proposal_id, [newcomer, consortium[1]])
     second = consortium.get_study("second", [*consortium[:2], newcomer])
     assert take_steps(second[2], 100) == MAX_STEP_COUNT - 4
+
+
+def test_key_that_follows_a_stolen_one_joins_after_an_invitation(create_consortium):
+    consortium = create_consortium(3)
+    study = consortium.create_study("study", consortium.peers[:], secure_aggregation=True, start_paused=True)
+    members = run_json_command("member", "list", consortium[0].path)["members"]
+    site_id = next(member["site_id"] for member in members if member["name"] == study[2].name)
+    study.wait_for_all_voters()
+    consortium[2].kill()
+    apply_change(consortium, consortium[:2], "remove", study[2].name)
+    wait_for_members(consortium[0], consortium[:2])
+    newcomer = consortium.add_site(study[2].name)
+    newcomer.start()
+    apply_change(consortium, consortium[:2], "add", newcomer.path / "member.json", "--site-id", site_id)
+    for site in consortium[:2]:
+        wait_for_members(site, [*consortium[:2], newcomer])
+    for peer in study[:2]:
+        run_command("study", "invite", peer.path, newcomer.name)
+    approve_studies(newcomer)
+    wait_until(lambda: consortium.get_states(newcomer)["study"] == "paused", "the admission")

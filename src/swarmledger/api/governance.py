@@ -11,7 +11,15 @@ from swarmledger.documents import check_depth
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.consortium import check_requested_change
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
-from swarmledger.ledger.governance import AddEvaluator, AddMember, Change, ReplaceMember, SetFormatVersion, SetLifecycle
+from swarmledger.ledger.governance import (
+    AddEvaluator,
+    AddMember,
+    Change,
+    RemoveMember,
+    ReplaceMember,
+    SetFormatVersion,
+    SetLifecycle,
+)
 from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
@@ -103,7 +111,12 @@ async def _run_shielded(operation: Coroutine[Any, Any, object]) -> web.Response:
 
 
 async def _propose_with_model_loss(peer: Peer, change: Change) -> dict[str, Any]:
-    """The acceptance ends with this site's approval, so the approval must exist first."""
+    """The acceptance ends with this site's approval, so the approval must exist first.
+
+    If the study is following the consortium's removal of the member, the acceptance refers to that change.
+    """
+    if isinstance(change, RemoveMember):
+        change = peer.consortium.find_automatic_change(change.key) or change
     response = await approvals.propose_change(peer, change)
     peer.removal_readiness.accept_model_loss(change)
     return response

@@ -18,6 +18,7 @@ from swarmledger.api.study_runner import StudyRunner, StudySummary
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.api.warnings.erasure import omit_final_notes
 from swarmledger.consortium import views
+from swarmledger.consortium.admissions import get_admission_state
 from swarmledger.consortium.budget import SiteBudget, StudyUsage, estimate_initial_reservation, measure_directory_bytes
 from swarmledger.consortium.consent import (
     StudyConsent,
@@ -31,7 +32,6 @@ from swarmledger.consortium.extensions import Invitee, list_pending_invitees, se
 from swarmledger.consortium.first_sums import FirstSum, read_first_sum
 from swarmledger.consortium.founding import Draft, create_study_genesis
 from swarmledger.consortium.invitations import InvitationHandler
-from swarmledger.consortium.membership import MembershipPlan
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import TEMPORARY_NAME_PATTERN
 from swarmledger.ledger.commands.studies import compute_deletion_id, find_proposal, iterate_studies
@@ -40,7 +40,7 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_left_study
-from swarmledger.protocol.requests import AdmissionRequest, ConsortiumRequest, DraftRequest
+from swarmledger.protocol.requests import AdmissionRequest, AdmissionState, ConsortiumRequest, DraftRequest
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.site import studies
 from swarmledger.site.directory import DRAFT_NAME, SUSPENSION_NAME, Site, read_genesis
@@ -193,19 +193,15 @@ class StudySupervisor:
         if isinstance(request, DraftRequest):
             return await self.drafts.serve_draft(source, request)
         if isinstance(request, AdmissionRequest):
-            return b"\x01" if self._is_admission_due(source, request.proposal_id) else b""
+            return bytes(self._list_admission_states(source, request.proposal_id))
         self._handle_hello(source, Hello(0, request.study_id))
         return b""
 
-    def _is_admission_due(self, key: Key, proposal_id: bytes) -> bool:
+    def _list_admission_states(self, key: Key, proposal_id: bytes) -> list[AdmissionState]:
         if (proposal := find_proposal(get_catalog(self.root), proposal_id)) is None or not proposal.is_invited(key):
-            return False
-        runners = filter(None, (self.runners.get(study.name) for study in proposal.studies))
-        return any(
-            MembershipPlan(self.root.history, peer.history, peer.pending, proposal).is_admission_due(key)
-            for peer in filter(None, (runner.peer for runner in runners))
-            if peer.key in peer.history.state.members and peer.replica.quorum.is_current
-        )
+            return []
+        runners = (self.runners.get(study.name) for study in proposal.studies)
+        return [get_admission_state(self.root, runner.peer if runner else None, proposal, key) for runner in runners]
 
     def _handle_hello(self, key: Key, hello: Hello) -> bool:
         """A site that is linked in the consortium has the right release and consortium, and needs no diagnosis."""

@@ -40,6 +40,7 @@ class CopySurvey:
         verifier: CopyVerifier,
         rpc: Rpc,
         has_route: Callable[[Key], bool],
+        is_authorized: Callable[[Key], bool],
         context: TaskContext,
     ) -> None:
         self._key = key
@@ -47,6 +48,7 @@ class CopySurvey:
         self.verifier = verifier
         self._rpc = rpc
         self._has_route = has_route
+        self._is_authorized = is_authorized
         self._context = context
         self._first_request_times: dict[tuple[Key, int], float] = {}
 
@@ -95,13 +97,16 @@ class CopySurvey:
         return await self._survey_members(msgspec.structs.replace(request, max_age_seconds=max_age_seconds))
 
     async def _survey_members(self, survey: ModelSurveyRequest) -> ModelCopiesReply:
-        """A call without a route dials, which a large study cannot afford for every member."""
+        """A call without a route dials, which a large study cannot afford for every member.
+
+        A member that the gateway does not authorize may still answer, but no new disk can rely on its copies.
+        """
         state = self._history.state
         copy_ids = decode_copy_ids(survey.rounds, survey.file_ids, state.round)
         required_count = max(state.members.majority, survey.min_copy_count)
         may_dial = len(state.members) <= tuning.MAX_PENDING_CONNECTIONS
         keys = [key for key in state.members.keys if may_dial or key == self._key or self._has_route(key)]
-        keys = [key for key in keys if key not in survey.excluded_keys]
+        keys = [key for key in keys if key not in survey.excluded_keys and self._is_authorized(key)]
         if len(keys) < required_count:
             return _NO_COPIES
         rounds, file_ids = encode_copy_ids(copy_ids)

@@ -220,7 +220,13 @@ class StudyConsent:
                     message = f"the proposal of {format_list(names)} also invites every later member, unlike --members"
                     raise RequestError("invalid_proposal", message)
                 invited_keys = {item.key for item in proposal.list_invited_members(root.history.state.members)}
-                is_repeated = all(map(is_same_request, await self._drafts.load_drafts(proposal), drafts))
+                # New disks do not recover the draft of a deleted study.
+                matches = [
+                    is_same_request(await self._drafts.load_draft(proposal, study), draft)
+                    for study, draft in zip(proposal.studies, drafts, strict=True)
+                    if not study.is_deleted
+                ]
+                is_repeated = bool(matches) and all(matches)
                 if is_repeated and invited_keys == {member.key for member in drafts[0].template.founders}:
                     return proposal
         raise RequestError("invalid_proposal", conflict)
@@ -237,15 +243,14 @@ class StudyConsent:
             raise RequestError("finished", f"the studies of proposal {proposal.proposal_id.hex()} have finished")
         require_quorum(root)
         drafts = await self._drafts.load_drafts(proposal)
-        unfinished = [draft for draft, study in zip(drafts, proposal.studies, strict=True) if not study.final_keys]
-        await asyncio.to_thread(self._budget.check_new_studies, [draft.template for draft in unfinished])
+        await asyncio.to_thread(self._budget.check_new_studies, [draft.template for draft in drafts])
         # A later joiner is in no first sum that must equal another.
         if not proposal.founder_count:
             related = await self._read_related_sums(drafts)
             check_first_sums(related, drafts, proposal.invited_keys, proposal.min_founder_count)
+        prepared = {draft.name: await self._prepare_directory(draft) for draft in drafts}
         incarnations = [
-            root.runtime.create_token(INCARNATION_SIZE) if study.final_keys else await self._prepare_directory(draft)
-            for draft, study in zip(drafts, proposal.studies, strict=True)
+            prepared.get(study.name) or root.runtime.create_token(INCARNATION_SIZE) for study in proposal.studies
         ]
         await submit_operation(root, ApproveStudies(proposal.proposal_id, tuple(incarnations)))
         self._get_proposal(proposal.proposal_id)

@@ -26,7 +26,9 @@ class DraftStore:
         """Those of the open invitations, by their hashes."""
 
     async def load_drafts(self, proposal: StudyProposal) -> list[Draft]:
-        return list(await asyncio.gather(*(self.load_draft(proposal, study) for study in proposal.studies)))
+        """Return those of the unfinished studies. No site may have the draft of a finished one."""
+        studies = (study for study in proposal.studies if not study.final_keys)
+        return list(await asyncio.gather(*(self.load_draft(proposal, study) for study in studies)))
 
     async def load_draft(self, proposal: StudyProposal, study: StudyRecord) -> Draft:
         if (draft := self._drafts.get(study.draft_hash)) is None:

@@ -5,12 +5,12 @@ that key's consents, as soon as a member confirms that the study would admit it.
 """
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from swarmledger.consortium.admissions import confirm_admission_states
 from swarmledger.consortium.consent import StudyConsent, get_catalog, is_invitation_open, submit_operation
 from swarmledger.consortium.drafts import DraftStore
 from swarmledger.consortium.founding import Draft, create_study_genesis
@@ -22,15 +22,13 @@ from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.site_keys import find_site_keys
 from swarmledger.ledger.state import create_initial_state
 from swarmledger.peer.peer import Peer
-from swarmledger.protocol.requests import AdmissionRequest
-from swarmledger.transport.rpc import RpcError
+from swarmledger.protocol.requests import AdmissionState
 
 logger = logging.getLogger(__name__)
 
 _FOUNDING_DELAY_SECONDS = 10.0
 """How long enough consents wait for a further one. A site that joins later misses the first round."""
 _FOUNDER_TURN_SECONDS = 0.5
-_MAX_ADMISSION_REQUEST_COUNT = 3
 
 
 class InvitationHandler:
@@ -117,15 +115,8 @@ class InvitationHandler:
 
     async def _require_admission(self, proposal: StudyProposal) -> None:
         """Only a study's members know whether it has removed this site, and a consent cannot be withdrawn."""
-        root = self._root
-        keys = proposal.list_participant_keys()
-        root.runtime.random.shuffle(keys)
-        keys.sort(key=lambda key: key not in root.replica.detector.online)
-        for key in keys[:_MAX_ADMISSION_REQUEST_COUNT]:
-            with contextlib.suppress(RpcError, TimeoutError):
-                async with asyncio.timeout(root.replica.detector.timeout_seconds):
-                    if (await root.rpc.call(key, AdmissionRequest(proposal.proposal_id), bytes))[0]:
-                        return
+        if await confirm_admission_states(self._root, proposal, lambda states: AdmissionState.DUE in states):
+            return
         raise RequestError(
             "requirement_unmet",
             "it is approved automatically after the study's open round, unless the study has removed this site",

@@ -79,6 +79,13 @@ class MembershipPlan:
             replaced_key in self._blocked_keys and not self._is_overruled(self._removals[replaced_key])
         )
 
+    def is_excluded(self, key: Key) -> bool:
+        """Return whether the study has removed the site of `key` under another key, and has not approved `key`."""
+        study = self._study
+        if study.find_name(key) is not None or key in self._pending.learners or not self._consortium.is_complete:
+            return False
+        return self._is_site_removed(key)
+
     def find_successor(self, key: Key) -> Member | None:
         """Return the consortium's member as which the site of the removed `key` may still join the study."""
         consortium = self._consortium
@@ -97,9 +104,12 @@ class MembershipPlan:
             founders = proposal.consents[: proposal.founder_count]
             if all(self._get_site_id(founder.key) != self._get_site_id(key) for founder in founders):
                 return False
+        return not self._is_site_removed(key)
+
+    def _is_site_removed(self, key: Key) -> bool:
         # A replaced key may have returned beside its replacement, whose membership does not readmit it.
         key_sets = find_site_keys(self._consortium, key), self._list_same_id_keys(key)
-        return not any(map(self._is_removed_by_study, key_sets))
+        return any(map(self._is_removed_by_study, key_sets))
 
     def _list_same_id_keys(self, key: Key) -> list[Key]:
         """Return the present and former members of the study that have the consortium's site ID of `key`."""

@@ -5,9 +5,11 @@ says what a member still gets between its removal from the consortium and that f
 """
 
 import asyncio
+import functools
 from collections.abc import Callable
 from typing import NamedTuple
 
+from swarmledger.consortium.admissions import confirm_admission_states
 from swarmledger.consortium.consent import submit_operation
 from swarmledger.consortium.membership import MembershipPlan, is_automatic_removal, list_removed_members
 from swarmledger.errors import RequestError
@@ -15,7 +17,15 @@ from swarmledger.ledger.commands.approvals import has_capacity
 from swarmledger.ledger.commands.conflicts import is_contradiction
 from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.commands.study_records import RecordFinish, StudyProposal
-from swarmledger.ledger.governance import Change, JoinChange, MembershipChange, Proposal, RemoveMember, ReplaceMember
+from swarmledger.ledger.governance import (
+    AddMember,
+    Change,
+    JoinChange,
+    MembershipChange,
+    Proposal,
+    RemoveMember,
+    ReplaceMember,
+)
 from swarmledger.ledger.members import Member
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.site_keys import find_site_keys
@@ -26,6 +36,7 @@ from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import get_latest_round, has_left_study, wait_for_leader_log
 from swarmledger.peer.view import get_peer_state
 from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.protocol.requests import AdmissionState
 from swarmledger.text import format_list
 
 _POLL_SECONDS = 0.5
@@ -35,6 +46,10 @@ class _PlannedCommand(NamedTuple):
     operation: ChangeApprovals
     errors: list[RequestError]
     """Why further planned changes cannot be approved."""
+
+
+def _has_exclusion(study_index: int, states: bytes) -> bool:
+    return AdmissionState.EXCLUDED in states[study_index : study_index + 1]
 
 
 class MemberReconciler(ConsortiumView):
@@ -51,6 +66,7 @@ class MemberReconciler(ConsortiumView):
         self._removal_rounds = {member.key: 0 for member in list_removed_members(root.history, peer.history)}
         """The study's open round when this peer learned of each removal from the consortium, or 0 before its start."""
         self._passed_acceptance_times: dict[Key, float] = {}
+        self._is_exclusion_confirmed = False
         peer.consortium = self
 
     def has_removed(self, key: Key) -> bool:
@@ -59,9 +75,15 @@ class MemberReconciler(ConsortiumView):
         is_removed = key in root.history.departures and key in self._peer.history.state.members
         return is_removed and (key != root.key or has_left_study(root))
 
+    def is_disconnected(self, key: Key) -> bool:
+        return self._peer.history.state.is_finished and self.has_removed(key)
+
     def is_current_member(self, key: Key) -> bool:
         """A site that was offline may be about to learn of a removal."""
         return get_peer_state(self._root) != "recovering" and not self.has_removed(key)
+
+    def is_excluded(self) -> bool:
+        return self._is_exclusion_confirmed and not self._hears_members()
 
     def find_site_keys(self, key: Key) -> set[Key]:
         history = self._root.history
@@ -72,7 +94,7 @@ class MemberReconciler(ConsortiumView):
         return find_site_keys(history, key)
 
     def check_request(self, change: Change) -> None:
-        if isinstance(change, RemoveMember) and (found := self._find_study()):
+        if isinstance(change, RemoveMember) and not change.follows_consortium and (found := self._find_study()):
             plan = MembershipPlan(self._root.history, self._peer.history, self._peer.pending, found[0])
             if successor := plan.find_successor(change.key):
                 raise RequestError(
@@ -80,6 +102,10 @@ class MemberReconciler(ConsortiumView):
                     f"the consortium has replaced the key of {change.name!r}, which the study removes by itself; to "
                     f"exclude the site, remove {successor.name!r} once the study has admitted its new key",
                 )
+
+    def find_automatic_change(self, key: Key) -> Change | None:
+        changes = self._plan_changes(self._peer.pending)
+        return next((item for item in changes if not isinstance(item, AddMember) and item.key == key), None)
 
     def is_automatic(self, change: Change) -> bool:
         return change in self._plan_changes(self._peer.pending)
@@ -101,6 +127,7 @@ class MemberReconciler(ConsortiumView):
         def needs_poll() -> bool:
             return not peer.replica.idleness.is_sleeping or get_version() != handled_version
 
+        peer.tasks.start_task(self._detect_exclusion())
         while True:
             if (version := get_version()) != handled_version:
                 removed = self._record_removals()
@@ -123,7 +150,7 @@ class MemberReconciler(ConsortiumView):
         A removed site sends none. The others finish the open round, whose entry normally removes it.
         """
         state, removed, rounds = self._peer.history.state, self._record_removals(), self._removal_rounds
-        if not removed or state.is_finished:
+        if not removed or state.is_finished or self.is_excluded():
             return None
         if round_number <= (state.round if self._peer.key in rounds else min(rounds.values())):
             return None
@@ -142,6 +169,22 @@ class MemberReconciler(ConsortiumView):
                 "secure study with this initial model has merged, and do so in all of them"
             )
         return self.find_update_hold(state.round + 1 + bool(self.obstacle))
+
+    def _hears_members(self) -> bool:
+        return any(key != self._peer.key for key in self._peer.replica.detector.online)
+
+    async def _detect_exclusion(self) -> None:
+        """A consent covers a whole sweep, and a study that excludes this site sends its new key no heartbeat."""
+        peer = self._peer
+        while peer.history.find_name(peer.key) is None:
+            await asyncio.sleep(peer.replica.detector.timeout_seconds / 2)
+            if self._hears_members():
+                self._is_exclusion_confirmed = False
+            elif not self._is_exclusion_confirmed and (found := self._find_study()):
+                is_expected = functools.partial(_has_exclusion, found[1])
+                self._is_exclusion_confirmed = await confirm_admission_states(self._root, found[0], is_expected)
+                peer.stepper.wake()
+        self._is_exclusion_confirmed = False
 
     def _record_removals(self) -> list[Member]:
         """Return the study's members that the consortium has removed."""

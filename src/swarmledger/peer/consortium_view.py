@@ -12,9 +12,17 @@ class ConsortiumView:
         """Return whether `key` is a member of the study that the consortium has removed."""
         return False
 
+    def is_disconnected(self, key: Key) -> bool:
+        """Return whether the consortium has removed `key` and the study has finished. Its copies do not count."""
+        return False
+
     def is_current_member(self, key: Key) -> bool:
         """Return whether the study's member `key` is known to be in the consortium."""
         return not self.has_removed(key)
+
+    def is_excluded(self) -> bool:
+        """Return whether the study has removed this site under another key, so that this key gets no entry."""
+        return False
 
     def may_sign(self, key: Key, operation: Operation) -> bool:
         """A removed member may only help the study to apply its removal."""
@@ -26,6 +34,10 @@ class ConsortiumView:
 
     def check_request(self, change: Change) -> None:
         """Raise RequestError if the automatic approvals would undo an operator's request of `change`."""
+
+    def find_automatic_change(self, key: Key) -> Change | None:
+        """Return the removal or replacement of `key` that this peer approves without its operator."""
+        return None
 
     def is_automatic(self, change: Change) -> bool:
         """Return whether this peer approves `change` without its operator, and would do so again."""

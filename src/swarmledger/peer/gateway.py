@@ -129,7 +129,7 @@ class Gateway:
         return reply
 
     def _is_disconnected(self, key: Key) -> bool:
-        return self._history.state.is_finished and self._get_consortium().has_removed(key)
+        return self._get_consortium().is_disconnected(key)
 
     def _restrict_to_committed_models(self, request: ModelChunkRequest) -> ModelChunkRequest:
         """An uncommitted merge differs from its round's model by an update, and a patch or a delta would reveal it."""

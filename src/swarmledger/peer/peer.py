@@ -159,7 +159,9 @@ class Peer:
             signer.key, history, self.store, lambda: detector.online, self.maintenance.stored_lost_hashes
         )
         verifier = CopyVerifier(history, stored.database, self.store, self.data.files.store, context)
-        self.copy_survey = CopySurvey(signer.key, history, verifier, rpc, replica.environment.has_route, context)
+        self.copy_survey = CopySurvey(
+            signer.key, history, verifier, rpc, replica.environment.has_route, gateway.is_authorized, context
+        )
         self.model_handover: ModelHandover = ModelHandover(
             signer.key, history, self.model_replicas, self.data.files, self.copy_survey, lambda: self.pending, context
         )

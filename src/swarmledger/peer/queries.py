@@ -107,7 +107,8 @@ async def are_decisions_stored(peer: Peer, copy_count: int) -> bool:
                     peer.stepper.wake()
             await asyncio.sleep(detector.heartbeat_seconds)
 
-    polls = [peer.tasks.start_task(poll_member(key)) for key in state.members.keys]
+    keys = (key for key in state.members.keys if not peer.consortium.is_disconnected(key))
+    polls = [peer.tasks.start_task(poll_member(key)) for key in keys]
     try:
         return await peer.stepper.wait_until(lambda: len(holder_keys) >= copy_count, detector.timeout_seconds)
     finally:
@@ -137,7 +138,7 @@ def require_admission(peer: Peer) -> None:
 def require_membership(peer: Peer) -> None:
     """A new or restored disk may lack the entry that admitted this site."""
     refuse_evaluator(peer)
-    if peer.history.state.is_finished and peer.consortium.has_removed(peer.key):
+    if peer.consortium.is_disconnected(peer.key):
         raise RequestError("not_member", f"the consortium has removed {peer.config.name!r}")
     if peer.key not in peer.history.state.members:
         require_known_end(peer)

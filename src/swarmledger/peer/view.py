@@ -214,6 +214,8 @@ def get_peer_state(peer: Peer) -> str:
     if peer.replica.replication.fork is not None:
         return "forked"
     if peer.key not in state.members and not peer.is_evaluator:
+        if peer.consortium.is_excluded():
+            return "removed"
         if not peer.history.has_left(peer.key) or peer.key in peer.pending.learners:
             return "finished" if state.is_finished and has_model else "learner"
         if is_removal_unconfirmed(peer):

@@ -1,5 +1,7 @@
 """The calls between peers, and their replies."""
 
+import enum
+
 import msgspec
 
 from swarmledger.ledger.encoding import Record
@@ -84,8 +86,16 @@ class ResumeRequest(Record, frozen=True, tag=71):
     study_id: bytes
 
 
+class AdmissionState(enum.IntEnum):
+    UNKNOWN = 0
+    DUE = 1
+    """The study would admit the key now."""
+    EXCLUDED = 2
+    """The study has removed the key's site under another key."""
+
+
 class AdmissionRequest(Record, frozen=True, tag=75):
-    """The reply is not empty if one of the proposal's studies would admit the caller now. Release 0.5.0 refuses it."""
+    """The reply has one byte for each of the proposal's studies, its `AdmissionState`. Release 0.5.0 refuses it."""
 
     proposal_id: bytes
 

@@ -73,6 +73,9 @@ def check_evaluator(view: PeerView) -> Iterator[Alert]:
 
 
 def check_former_member(view: PeerView) -> Iterator[Alert]:
+    if not view.history.has_left(view.key):
+        # The study has removed an earlier key of this site, which the members have confirmed through the consortium.
+        return
     confirmed_at = view.removal_confirmed_at
     is_confirmed = confirmed_at is not None and view.now - confirmed_at < tuning.STALL_TIMEOUTS * view.timeout_seconds
     if is_confirmed or view.is_starting or view.get_online_members():
