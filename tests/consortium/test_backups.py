@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from harness.polling import wait_until
 from harness.processes import run_command
 from tests.consortium.test_founding import get_error
 
@@ -49,3 +50,27 @@ def test_backup_without_a_file_that_the_peer_needs_fails(create_cluster, tmp_pat
         shutil.copy2(cluster[0].path / name, backup_path)
     shutil.copy2(cluster[1].path / "identity.key", backup_path)
     assert "belongs to" in get_error("verify", backup_path)
+
+
+def test_copy_of_the_link_to_a_site_is_no_backup(create_cluster, tmp_path):
+    site = create_cluster(1)[0]
+    site.stop()
+    (site.path / "data").symlink_to((site.path / "data").rename(tmp_path / "data"))
+    site.path.symlink_to(real_path := site.path.rename(tmp_path / "moved"))
+    run_command("verify", real_path)
+    site.start()
+    wait_until(site.get_status, "the peer's start")
+    for path in (site.path, real_path):
+        run_command("verify", path)
+    (backup_path := tmp_path / "backup").symlink_to(real_path)
+    assert f"{backup_path} is a link to {real_path}" in get_error("verify", backup_path)
+
+
+def test_backup_without_a_token_of_a_study_fails(create_consortium, tmp_path):
+    consortium = create_consortium(2)
+    finish_study(consortium)
+    consortium[0].stop()
+    for name in ("api.token", "read.token"):
+        run_command("verify", backup_path := shutil.copytree(consortium[0].path, tmp_path / name))
+        (token_path := backup_path / "studies" / "study" / name).unlink()
+        assert str(token_path) in get_error("verify", backup_path)

@@ -5,10 +5,11 @@ import os
 from pathlib import Path
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.files import write_file
+from swarmledger.files import read_token, write_file
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.site import directory
 from swarmledger.site.directory import Site
+from swarmledger.site.studies import list_study_paths
 
 _SITE_PATH_NAME = "site-path"
 _STUDY_PATTERNS = directory.GENESIS_NAME, directory.DATA_NAME, f"{directory.DATA_NAME}/*", "local-tensor*"
@@ -23,20 +24,21 @@ _SITE_PATTERNS = (
 
 def record_site_path(site: Site) -> None:
     """Store in data/ where the site runs, so that a copy can name its original. A full disk must not stop a start."""
-    real_path = os.path.realpath(site.path)
+    path = _resolve_parent(site.path)
     with contextlib.suppress(SwarmLedgerError, OSError):
-        if _read_site_path(site) != real_path:
-            write_file(site.data_path / _SITE_PATH_NAME, os.fsencode(real_path), overwrite=True)
+        if _read_site_path(site) != path:
+            write_file(site.data_path / _SITE_PATH_NAME, os.fsencode(path), overwrite=True)
 
 
 def find_restore_problems(site: Site, stored_key: Key | None) -> list[str]:
-    """`stored_key` is the database's owner. A study's directory gets its key and tokens from the consortium's site."""
+    """`stored_key` is the database's owner. The check of a consortium's site covers its studies."""
     if site.config.is_consortium_study:
         return []
     problems = _find_shared_paths(site)
-    for read_token in (site.read_api_token, site.read_read_token):
+    token_names = directory.API_TOKEN_NAME, directory.READ_TOKEN_NAME
+    for token_path in (path / name for path in (site.path, *list_study_paths(site)) for name in token_names):
         try:
-            read_token()
+            read_token(token_path)
         except SwarmLedgerError as error:
             problems.append(str(error))
     try:
@@ -52,16 +54,24 @@ def find_restore_problems(site: Site, stored_key: Key | None) -> list[str]:
 
 def _find_shared_paths(site: Site) -> list[str]:
     original_path = _read_site_path(site)
-    if original_path in (None, os.path.realpath(site.path)):
+    if original_path is None or original_path == _resolve_parent(site.path):
         return []
+    paths = [path for pattern in _SITE_PATTERNS for path in sorted(site.path.glob(pattern))]
+    if os.path.realpath(original_path) == os.path.realpath(site.path):
+        # Another path to the original is a backup only if it is a copy of the original's link.
+        paths = [site.path] if os.path.islink(original_path) else []
     return [
         f"{path} is a link to {target}, which the site {original_path} uses; repeat the backup with a tool that "
         "follows links, such as `cp -aL`"
-        for pattern in _SITE_PATTERNS
-        for path in sorted(site.path.glob(pattern))
+        for path in paths
         if path.is_symlink()
         if (target := os.path.realpath(path)) == os.path.realpath(Path(original_path, path.relative_to(site.path)))
     ]
+
+
+def _resolve_parent(path: Path) -> str:
+    """Return the real path, except that `path` itself stays unresolved if it is a link."""
+    return str(path.parent.resolve() / path.name if path.is_symlink() else path.resolve())
 
 
 def _read_site_path(site: Site) -> str | None:
