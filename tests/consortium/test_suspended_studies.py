@@ -4,10 +4,12 @@ import contextlib
 import shutil
 import sys
 
+import numpy as np
 import pytest
 
 from harness.polling import wait_until
 from harness.processes import run_command, run_json_command
+from swarmledger import Client
 from tests.consortium.test_founding import get_error
 from tests.consortium.test_isolation import SHORT_IDLE_COMMAND, get_metrics, wait_for_suspension
 
@@ -115,3 +117,28 @@ def test_suspended_study_keeps_its_warning(consortium):
     wait_for_suspension(study)
     assert 'swarmledger_warnings{code="never_merged",study="study"} 1' in get_metrics(consortium[2])
     assert "the peer has warnings" in get_error("status", consortium[2].path, "--check", "--no-verify")
+
+
+def test_ended_training_clears_the_warning_through_restarts(consortium):
+    study = consortium.create_study("study", max_rounds=1, min_ready_trainers=2)
+    study.start_trainers(study[:2])
+    study.wait_for_round(1)
+    study.stop_trainers()
+    run_command("end-training", study[2].path)
+    wait_for_suspension(study)
+    for peer in consortium[::2]:
+        peer.stop()
+        consortium.start([peer])
+        wait_for_passing_check(peer)
+
+
+def test_tensors_that_the_last_round_has_withheld_fail_no_check(consortium):
+    weights = {"weight": np.ones(64, np.float32), "index": np.arange(8)}
+    study = consortium.create_study("study", weights=weights, max_rounds=1, min_updates=3)
+    for offset, peer in enumerate(study, 1):
+        task = wait_until(Client(peer.path).poll_task, "the task")
+        task.submit({"weight": task.weights["weight"] + np.float32(0.01), "index": np.arange(8) + offset}, 100)
+    wait_for_suspension(study)
+    wait_for_passing_check(consortium[0])
+    assert "did not merge the integer tensors" in str(study[0].get_status()["warnings"])
+    wait_until(lambda: run_command("status", consortium[0].path, "--check", check=False).returncode == 0)

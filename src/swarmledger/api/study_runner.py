@@ -390,7 +390,7 @@ class StudyRunner:
                         self.get_summary(),
                         decision_count=len(state.decisions),
                         evaluator_keys=list(state.evaluators),
-                        warnings=omit_final_notes(find_warnings(create_view(peer))),
+                        warnings=_find_suspension_warnings(peer),
                     )
                     # A request from now on waits for the next peer.
                     self.peer, self._is_suspended = None, True
@@ -438,6 +438,8 @@ class StudyRunner:
         if peer.consortium.has_removed(peer.key):
             return False
         files = peer.data.files
+        if files.is_removal_due:
+            return True
         if files.list_fetchable_files() or (files.index.retained_ids.keys() - files.deferred_ids) & set(
             files.list_missing_files()
         ):
@@ -464,6 +466,13 @@ def _read_suspension(site: Site) -> StudySummary | None:
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
         return msgspec.json.decode((site.path / SUSPENSION_NAME).read_bytes(), type=StudySummary)
     return None
+
+
+def _find_suspension_warnings(peer: Peer) -> list[Alert]:
+    """Only heartbeats show another site's `end-training`, and its peer may already be suspended."""
+    view = create_view(peer)
+    alerts = omit_final_notes(find_warnings(view))
+    return [alert for alert in alerts if alert.code != "never_merged" or view.name in alert.subjects]
 
 
 def _needs_members(peer: Peer) -> bool:

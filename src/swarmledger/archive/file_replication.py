@@ -61,6 +61,14 @@ class FileReplication:
         self._tasks: dict[FileId, asyncio.Task[None]] = {}
         self._changed = Signal()
         self._pruning_job = context.create_job()
+        self._removal_job = context.create_job()
+        self._removed_ids: set[FileId] = set()
+        """A retraction removes its file only once, because the upload precedes the command that restores a model."""
+
+    @property
+    def is_removal_due(self) -> bool:
+        """Whether the disk may still have a retracted model."""
+        return not self.index.retracted_ids <= self._removed_ids
 
     def advance(self, proposals: Mapping[bytes, Proposal], *, is_current: bool) -> None:
         """Call this in every step."""
@@ -73,7 +81,11 @@ class FileReplication:
             if file_id not in self._tasks:
                 self._tasks[file_id] = self._context.tasks.start_task(self._obtain_file(file_id))
         self._changed.notify()
-        if self.store.manifests and is_current and self._history.is_complete and self._pruning_job.is_idle:
+        if not (is_current and self._history.is_complete):
+            return
+        if self.is_removal_due and self._removal_job.is_idle:
+            self._removal_job.start(self._remove_retracted_files())
+        if self.store.manifests and self._pruning_job.is_idle:
             self._pruning_job.start(self._prune_files())
             self._pruning_job.delay(PRUNING_INTERVAL_SECONDS)
 
@@ -82,6 +94,7 @@ class FileReplication:
         if proposals is not self._indexed_proposals:
             self.index.index_files(proposals.values(), self._history.state.command_state)
             self._indexed_proposals = proposals
+            self._removed_ids &= self.index.retracted_ids
 
     def list_missing_files(self) -> list[FileId]:
         return [file_id for file_id in self.index.required_ids if file_id not in self.store.manifests]
@@ -184,6 +197,11 @@ class FileReplication:
             except TRANSIENT_ERRORS as error:
                 context.tasks.on_transient_error(error)
                 await asyncio.sleep(context.get_timeout_seconds())
+
+    async def _remove_retracted_files(self) -> None:
+        file_ids = self.index.retracted_ids - self._removed_ids
+        await self.store.remove_files(file_ids)
+        self._removed_ids |= file_ids & self.index.retracted_ids
 
     async def _prune_files(self) -> None:
         await self.store.prune_files(self.index.required_ids)

@@ -162,6 +162,18 @@ class FileStore:
             for name in sorted(expired_names):
                 await self._run_blocking(functools.partial(self.disk.remove_file, name))
 
+    async def remove_files(self, file_ids: Collection[FileId]) -> None:
+        """Also remove their partial downloads."""
+        names = [name for item in sorted(file_ids) for name in (get_file_name(item), get_partial_name(item))]
+
+        def remove_stored_files() -> None:
+            for name in names:
+                self.disk.remove_file(name)
+
+        async with self._lock:
+            self.manifests = {item: manifest for item, manifest in self.manifests.items() if item not in file_ids}
+            await self._run_blocking(remove_stored_files)
+
     def _add_file(self, file_id: FileId, manifest: bytes) -> None:
         self.manifests[file_id] = manifest
         self._unused_names.discard(get_file_name(file_id))

@@ -57,6 +57,8 @@ class FileIndex:
         """`current_ids` and `retained_ids`."""
         self.model_ids: dict[FileId, None] = {}
         """Those of the published models."""
+        self.retracted_ids: set[FileId] = set()
+        """Those of the retracted models, unless they are required under another name."""
         self._history = history
         self._earlier_ids: dict[int, list[FileId]] = {}
 
@@ -72,6 +74,10 @@ class FileIndex:
         earlier_ids = {item: None for items in self._earlier_ids.values() for item in items}
         self.retained_ids = dict.fromkeys(list_settings_files(settings)) | earlier_ids | self.model_ids
         self.required_ids = self.current_ids | self.retained_ids
+        required_hashes = {item.content_hash for item in self.required_ids}
+        self.retracted_ids = {
+            get_model_id(item) for item in command_state.published_models if item.model_hash not in required_hashes
+        }
 
 
 def describe_file(content_hash: bytes, command_state: CommandState) -> str:
