@@ -5,18 +5,19 @@ study has the same founders, `min_first_updates` is their number, and nobody joi
 of a sweep are founded together. A later study must invite exactly the sites of the earlier sum, and needs all of them.
 """
 
+import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from swarmledger.consortium.founding import Draft
-from swarmledger.errors import RequestError
+from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.history import History
 from swarmledger.ledger.secure_mode import is_secure_after
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.site.directory import DRAFT_NAME, Site, read_genesis
+from swarmledger.site.directory import DRAFT_NAME, GENESIS_NAME, Site, read_genesis
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.studies import has_genesis, list_study_paths
 from swarmledger.text import format_list
@@ -47,17 +48,17 @@ def describe_first_sum(history: History, state: StudyState) -> FirstSum:
     if history.is_complete and (first_rounds or state.is_finished):
         first_round = min((rounds[0] for rounds in first_rounds.values()), default=0)
         keys = frozenset(key for key, rounds in first_rounds.items() if rounds[0] == first_round)
-    if genesis.settings.min_first_updates is not None:
+    elif _waits_for_founders(genesis, state):
         keys = frozenset(founder.key for founder in genesis.founders)
     return FirstSum(genesis.settings.name, is_secure, keys)
 
 
 def read_first_sum(path: Path) -> FirstSum:
-    """The study's peer must not run in this process."""
-    if not has_genesis(path):
-        return FirstSum(path.name, _read_template(path).settings.secure_aggregation, None)
-    with SiteReader(Site(path)) as reader:
-        return describe_first_sum(reader.history, reader.open_state)
+    """The study's peer must not run in this process. The sites of an unfounded or damaged study are unknown."""
+    if has_genesis(path):
+        with contextlib.suppress(SwarmLedgerError), SiteReader(Site(path)) as reader:
+            return describe_first_sum(reader.history, reader.open_state)
+    return FirstSum(path.name, _read_template(path).settings.secure_aggregation, None)
 
 
 def find_first_sum_keys(related: Sequence[FirstSum], templates: Sequence[Genesis]) -> frozenset[Key] | None:
@@ -68,9 +69,9 @@ def find_first_sum_keys(related: Sequence[FirstSum], templates: Sequence[Genesis
     if None in names_by_keys:
         raise RequestError(
             "invalid_proposal",
-            f"the study {names_by_keys[None]!r} has the same initial model and no merge yet, and with secure "
-            "aggregation both first sums must be from the same sites; wait for that merge, propose both studies with "
-            "one --sweep, or use another initial model",
+            f"the study {names_by_keys[None]!r} has the same initial model and no merge yet in this site's ledger, and "
+            "with secure aggregation both first sums must be from the same sites; wait for that merge, propose both "
+            "studies with one --sweep, or use another initial model",
         )
     if len(names_by_keys) > 1:
         raise RequestError(
@@ -109,14 +110,38 @@ def check_late_secure_aggregation(site: Site, history: History) -> None:
     `site` is the study's directory.
     """
     genesis = history.genesis
-    if history.state.model_hash == genesis.model_hash and genesis.settings.min_first_updates is None:
-        if paths := list_related_paths(Site(site.root_path), [genesis]):
+    if history.state.model_hash != genesis.model_hash:
+        return
+    for path in list_related_paths(Site(site.root_path), [genesis]):
+        if not (_waits_for_founders(genesis, history.state) and _has_same_first_sum(path, genesis)):
             raise RequestError(
                 "invalid_proposal",
-                f"the study {paths[0].name!r} has the same initial model, and the difference of two first sums could "
+                f"the study {path.name!r} has the same initial model, and the difference of two first sums could "
                 "reveal a masked update; create a study with secure_aggregation = true instead",
             )
 
 
+def _waits_for_founders(genesis: Genesis, state: StudyState) -> bool:
+    """A majority can lower or unset `min_first_updates` after the founding."""
+    counts = genesis.settings.min_first_updates, state.settings.min_first_updates
+    return all(count == len(genesis.founders) for count in counts)
+
+
+def _has_same_first_sum(path: Path, genesis: Genesis) -> bool:
+    """Return whether the study in `path` is bound to the founders of `genesis`.
+
+    The later of two proposals was compared with the earlier one only if either was secure. A study.toml can set
+    `min_first_updates` without that.
+    """
+    other = _read_template(path)
+    has_same_founders = {item.key for item in other.founders} == {item.key for item in genesis.founders}
+    is_fixed = has_genesis(path) and other.settings.min_first_updates is not None
+    return other.settings.secure_aggregation or (is_fixed and has_same_founders)
+
+
 def _read_template(path: Path) -> Genesis:
-    return Site(path).read_genesis() if has_genesis(path) else read_genesis(path / DRAFT_NAME)
+    """The draft stands in for a damaged genesis, which must not keep the site out of its other studies."""
+    try:
+        return read_genesis(path / GENESIS_NAME)
+    except SwarmLedgerError:
+        return read_genesis(path / DRAFT_NAME)

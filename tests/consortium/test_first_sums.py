@@ -1,0 +1,41 @@
+"""The rule for first sums relies on no setting of a user, and a damaged study blocks no plain one."""
+
+import pytest
+
+from harness.polling import wait_until
+from harness.processes import run_command
+from tests.consortium.test_founding import get_error
+
+pytestmark = pytest.mark.slow
+
+
+def test_min_first_updates_permits_a_late_switch_only_with_the_same_founders(create_consortium):
+    consortium = create_consortium(4)
+    first, second = (consortium.create_study(name, min_first_updates=4) for name in ("first", "second"))
+    subset = consortium.create_study("subset", consortium[:3], min_first_updates=3, min_updates=3)
+    for study in (first, subset):
+        assert "the same initial model" in get_error("study", "set", study[0].path, "secure_aggregation=true")
+    # That site has only the studies of all four founders.
+    run_command("study", "set", second[3].path, "secure_aggregation=true")
+
+
+def test_later_study_follows_the_actual_first_sum(create_consortium):
+    consortium, settings = create_consortium(4), {"secure_aggregation": True, "min_updates": 3}
+    study = consortium.create_study("first", min_first_updates=4, **settings)
+    for peer in study[:3]:
+        run_command("study", "set", peer.path, "min_first_updates=")
+    wait_until(lambda: study[0].get_status()["min_updates"] == 3, "the setting")
+    arguments = consortium.list_creation_arguments("second", **settings)
+    assert "no merge yet" in get_error(*arguments)
+    study.start_trainers(study[:3])
+    wait_until(lambda: study[0].get_status()["last_merged_round"], "the first merge")
+    assert "pass --members" in get_error(*arguments)
+
+
+def test_damaged_genesis_blocks_no_plain_study(create_consortium):
+    consortium = create_consortium(2)
+    first = consortium.create_study("first")
+    consortium[0].stop()
+    (first[0].path / "genesis.json").write_bytes(b"")
+    consortium.start(consortium[:1])
+    consortium.create_study("second")[0].wait_for_state("ready")
