@@ -139,3 +139,13 @@ def test_new_key_under_a_new_name_has_its_own_scores():
     ledgers.apply_changes()
     assert RENAMED.key in ledgers.study.state.members
     assert ledgers.study.history.scoreboard.index.sites.get_site_id(RENAMED.key) == RENAMED.key
+
+
+def test_admission_by_an_earlier_release_is_approved_only_if_the_linked_one_cannot_get_a_majority():
+    ledgers = Ledgers(5, privacy={"epsilon": 1.0, "delta": 1e-5})
+    ledgers.replace_key(SITES[4], RENAMED)
+    ledgers.study.commit_change(create_removal(SITES[4]))
+    ledgers.approve_change(AddMember(RENAMED), [0])
+    assert ledgers.list_changes() == [AddMember(RENAMED, SITES[4].key)]
+    ledgers.approve_change(AddMember(RENAMED), [1])
+    assert ledgers.list_changes() == [AddMember(RENAMED)]

@@ -152,7 +152,19 @@ class MembershipPlan:
         if accounts and find_account(accounts, member.key) is None:
             site_keys = find_site_keys(self._consortium, member.key)
         account_keys = [key for account in accounts for key in account.keys if key in site_keys]
+        if account_keys and self._has_blocking_approvals(AddMember(member)):
+            # Release 0.5.0 approves that admission. The site's peer then adds up both accounts (`peer/privacy.py`).
+            account_keys = []
         return AddMember(member, next(iter(same_id_keys + account_keys), b""))
+
+    def _has_blocking_approvals(self, change: Change) -> bool:
+        """Return whether the members that do not approve `change` are no majority."""
+        pending, members = self._pending, self._study.state.members
+        return any(
+            len(members) - len(pending.approvers[proposal_id]) < members.majority
+            for proposal_id, proposal in pending.proposals.items()
+            if proposal.change == change
+        )
 
     def _find_blocked_keys(self) -> set[Key]:
         """Return the removed members without which the study would be invalid or have no address."""
