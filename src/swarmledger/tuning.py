@@ -299,6 +299,8 @@ MIN_COMMAND_TIMEOUT_SECONDS = 20.0
 MAX_MISSED_COMMIT_COUNT = 2
 MAX_BATCH_COMMAND_COUNT = 64
 MAX_DECISION_COMMAND_BYTES = MIB
+# A batch of this size is renewed instead of repeated, because all sites' repetitions share the leader's link.
+MIN_RENEWED_BATCH_BYTES = 4 * KIB
 # The leader's heartbeats wait behind its copies of a decision. These bytes take 0.4 s at 20 Mbit/s.
 MAX_DECISION_BROADCAST_BYTES = MIB
 # A large study's decision still has room for an approval or a score of every member.

@@ -8,6 +8,8 @@ MIN_PROTOCOL_VERSION = 7
 """The oldest version with which this release runs one study. spec/upgrades.md says how two such versions differ."""
 OMITTED_DECISIONS_VERSION = 8
 """The first version that completes a proposed entry from its own decisions."""
+BATCH_RENEWAL_VERSION = 8
+"""The first version that understands a `BatchRenewal`."""
 
 
 def has_common_protocol(min_version: int, max_version: int) -> bool:

@@ -9,6 +9,7 @@ import safetensors.numpy
 
 from simulator.operators import apply_change
 from simulator.trainer import Trainer
+from swarmledger.archive.backfill import Backfill
 from swarmledger.archive.file_replication import FileReplication
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, Revert
 from swarmledger.ledger.shared_files import FileId
@@ -164,3 +165,22 @@ def test_only_a_new_disk_waits_for_a_published_model_that_it_has_no_space_for(is
         await wait_until_voting(study, second)
 
     assert_scenario_passes(run_scenario, 3)
+
+
+def test_joiner_without_space_for_older_models_does_not_hold_rounds_until_their_deadline(monkeypatch):
+    async def run_scenario(study):
+        monkeypatch.setattr(Trainer, "_draw_training_seconds", lambda trainer: 0.1)
+        study.is_healed, joiner = True, study.sites[1]
+        await wait_for_more_rounds(study, 20, 400)
+        study.fabric.set_bandwidth(joiner.host, 100_000)
+        monkeypatch.setattr(Backfill, "_compute_required_bytes", lambda backfill: math.inf)
+        admission = start_join(study, joiner, AddMember(joiner.member))
+        await asyncio.sleep(20)
+        await wait_for_more_rounds(study, 5, 100)
+        assert not admission.done()
+        monkeypatch.setattr(Backfill, "_compute_required_bytes", lambda backfill: 0)
+        await wait_until(study, admission.done, "the admission", 300)
+        assert_models_are_on_a_majority(study)
+
+    settings = {"round_interval_seconds": 600.0, "close_early": True, "outbound_only_indices": (1,)}
+    assert_scenario_passes(run_scenario, 1, joiner_count=1, parameter_count=20_000, **settings)

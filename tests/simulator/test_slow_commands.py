@@ -40,3 +40,15 @@ def test_request_that_misses_every_entry_fails():
         assert list_states(request.result()) == ["no_quorum"]
 
     assert_scenario_passes(run_scenario, 3, round_interval_seconds=ROUND_SECONDS)
+
+
+def test_request_outlasts_one_full_commit_per_member(monkeypatch):
+    async def run_scenario(study):
+        monkeypatch.setattr("swarmledger.peer.commands.compute_decision_bytes", lambda member_count: 0)
+        request, _ = await start_discarded_request(study)
+        await wait_for_more_rounds(study, 5, 6 * ROUND_SECONDS)
+        assert not request.done()
+        await wait_for_more_rounds(study, 2, 3 * ROUND_SECONDS)
+        assert list_states(request.result()) == ["no_quorum"]
+
+    assert_scenario_passes(run_scenario, 3, round_interval_seconds=ROUND_SECONDS)

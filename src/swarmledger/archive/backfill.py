@@ -2,6 +2,7 @@
 
 import collections
 import functools
+import math
 from collections.abc import Awaitable, Callable
 
 from swarmledger.archive.model_copies import ModelCopyTracker
@@ -47,6 +48,12 @@ class Backfill:
         self._queued_rounds = collections.deque[int]()
         self._running_hashes: set[bytes] = set()
         self._next_start_at = 0.0
+        self._refused_at = -math.inf
+        """When the disk last had no space for a single download."""
+
+    @property
+    def lacks_space(self) -> bool:
+        return self._context.get_time() < self._refused_at + self._context.get_timeout_seconds()
 
     def start_downloads(self, retry_seconds: float) -> None:
         """No worker waits for another, so a download that is stuck delays only its own model."""
@@ -78,8 +85,11 @@ class Backfill:
                 # The repair of a damaged model has its space already.
                 partial_names = set(await run_blocking(self._store.files.list_partials))
                 if model_hash.hex() not in partial_names:
+                    if len(self._running_hashes) == 1:
+                        self._refused_at = self._context.get_time()
                     self._keep_repairs(partial_names)
                     return False
+            self._refused_at = -math.inf
             model = await run_blocking(functools.partial(self._read_model_id, round_number))
             if self._is_needed(round_number):
                 await self._download_model(round_number, model, functools.partial(self._list_holders, round_number))

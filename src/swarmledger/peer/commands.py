@@ -23,11 +23,12 @@ from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState, apply_decision
 from swarmledger.peer.consortium_view import ConsortiumView
 from swarmledger.peer.stepper import Stepper
-from swarmledger.protocol.messages import CommandBatch
+from swarmledger.protocol.messages import BatchRenewal, CommandBatch
 from swarmledger.replica.command_limits import is_data_operation
 from swarmledger.replica.command_queue import compute_decision_bytes
 from swarmledger.replica.replica import Replica
 from swarmledger.transport.rpc import Rpc
+from swarmledger.versions import BATCH_RENEWAL_VERSION
 
 OperationFactory = Callable[[StudyState], Operation]
 """Gets the state after the site's earlier commands. It may be called again, and may raise a RequestError."""
@@ -39,6 +40,8 @@ class _Request:
     is_import: bool
     waiting_since: float
     missed_commit_count: int = 0
+    full_commit_count: int = 0
+    """The commits without room for a further batch. One per member may precede this command in the leader's queue."""
     is_committed: bool = False
     handover: tuple[Position, float] | None = None
     """If the command's entry changes the members, the position after it, and the time of its commit."""
@@ -63,6 +66,9 @@ class CommandSubmitter:
         self._checked_state: StudyState | None = None
         self._destination: object = None
         self._resend_at = 0.0
+        self._copy_number = 0
+        self._batch_holder: Key | None = None
+        """The leader that was last sent the batch, if that is large enough to be renewed."""
 
     async def submit_command(
         self,
@@ -98,8 +104,13 @@ class CommandSubmitter:
                     request.handover = (value.round + 1, 0), self._get_time()
                 del self._batch[request]
                 self._requests.pop(request, None)
+        member_count = len(self._replica.history.state.members)
+        is_full = self._requests and len(encode_value(value.commands)) >= compute_decision_bytes(member_count)
         for request in self._requests:
-            request.missed_commit_count += 1
+            if is_full and request.full_commit_count < member_count:
+                request.full_commit_count += 1
+            else:
+                request.missed_commit_count += 1
             if request.missed_commit_count <= tuning.MAX_MISSED_COMMIT_COUNT:
                 request.waiting_since = self._get_time()
 
@@ -109,17 +120,28 @@ class CommandSubmitter:
         if self._is_blocked(self._batch):
             self._refuse_blocked_batch()
         if self._requests.keys().isdisjoint(self._batch) or not self._is_batch_valid():
-            self._batch, self._destination = self._create_batch(self._requests), None
+            self._batch, self._destination, self._batch_holder = self._create_batch(self._requests), None, None
         leader, directive = replica.election.expected_leader, replica.election.directive
         # A leader that lacks an entry or a decision refuses the batch, so each of its instances gets it again.
         destination = leader, directive.prepare if directive else None
+        if self._batch_holder is not None and replica.requested_copy_number == self._copy_number:
+            self._batch_holder = self._destination = None
         if self._batch and (destination != self._destination or now >= self._resend_at):
             self._destination, self._resend_at = destination, now + replica.detector.heartbeat_seconds
             message = CommandBatch(tuple(self._batch.values()))
             if leader != replica.key:
-                self._rpc.send_message([leader], message)
+                self._rpc.send_message([leader], self._abbreviate_batch(leader, message))
             elif replica.handle_message(leader, message, now):
                 self._stepper.wake()
+
+    def _abbreviate_batch(self, leader: Key, batch: CommandBatch) -> CommandBatch | BatchRenewal:
+        """A leader gets a large batch again only if it requests that, in answer to a renewal of the last copy."""
+        seen = self._replica.detector.observations.get(leader)
+        if leader == self._batch_holder and seen and seen.status.protocol_versions[1] >= BATCH_RENEWAL_VERSION:
+            return BatchRenewal(batch.commands[-1].signature, self._copy_number)
+        self._copy_number += 1
+        self._batch_holder = leader if len(encode_value(batch.commands)) >= tuning.MIN_RENEWED_BATCH_BYTES else None
+        return batch
 
     def _is_durable(self, request: _Request) -> bool:
         """The voters of an entry that changes the members can be a minority of the next members.

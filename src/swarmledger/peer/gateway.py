@@ -28,7 +28,7 @@ from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.consortium_view import ConsortiumView
-from swarmledger.protocol.messages import MESSAGE_DECODER, CommandBatch
+from swarmledger.protocol.messages import MESSAGE_DECODER, BatchRenewal, CommandBatch
 from swarmledger.protocol.requests import (
     REQUEST_DECODER,
     CheckpointRequest,
@@ -101,8 +101,11 @@ class Gateway:
             # After an upgrade of the format, the link must remain, so that this peer can fetch the upgrade.
             logger.debug("ignored a message of an unknown schema: %s", error)
             return
-        if isinstance(message, CommandBatch):
-            if not all(self._get_consortium().may_sign(source, command.operation) for command in message.commands):
+        if isinstance(message, CommandBatch | BatchRenewal):
+            commands = (
+                message.commands if isinstance(message, CommandBatch) else self._replica.commands.get_commands(source)
+            )
+            if not all(self._get_consortium().may_sign(source, command.operation) for command in commands):
                 return
         if self._replica.handle_message(source, message, now := self._get_time()):
             self._context.on_change()

@@ -395,6 +395,7 @@ class Peer:
             self._eviction.start_job()
         if quorum.is_current and self.replica.is_participant(self.key) and self.history.is_complete:
             self.backfill.start_downloads(detector.heartbeat_seconds)
+        self.replica.lacks_backfill_space = self.backfill.lacks_space
 
     def find_unmet_requirement(self) -> str | None:
         """Return why this site takes no update from its trainer in the open round, or None if it does."""

@@ -34,6 +34,7 @@ from swarmledger.protocol.admissions import check_single_key
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.handover_copies import (
     MISSING_FILE_REASON,
+    can_store_missing_models,
     check_file_copies,
     count_missing_models,
 )
@@ -54,7 +55,7 @@ class ChangeSet(NamedTuple):
     """The result of applying `proposals` and `claims`."""
     deferral_reasons: dict[bytes, str]
     unprepared_keys: set[Key]
-    """The next members of each change that is deferred while no majority of them holds some retained model."""
+    """The next members of each change that is deferred until a majority of them has downloaded some model."""
 
     @property
     def changes_members(self) -> bool:
@@ -123,7 +124,8 @@ def _select_changes(
                     raise LedgerError("a majority of the next members has not stored the model")
                 members = next_configuration.members
                 _check_presence(proposal.change, members, online)
-                if missing_count := count_missing_models(state, members, observations):
+                missing_count = count_missing_models(state, members, observations)
+                if missing_count and can_store_missing_models(state, members, observations):
                     unprepared_keys.update(members.keys)
                 _check_readiness(state, proposal_id, proposal.change, members, online)
                 if missing_count:

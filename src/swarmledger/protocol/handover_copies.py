@@ -36,6 +36,15 @@ def count_missing_models(state: StudyState, members: MemberSet, online: Mapping[
     return int(np.count_nonzero(is_missing))
 
 
+def can_store_missing_models(state: StudyState, members: MemberSet, online: Mapping[Key, Observation]) -> bool:
+    """Return whether each model that one of `members` holds can reach a majority of them, given their disk space."""
+    reports = [seen for key, seen in online.items() if key in members]
+    full_reports = [seen for seen in reports if seen.progress.lacks_backfill_space or not seen.status.can_store_model]
+    refused_counts = count_reports(full_reports, state.round)[1]
+    is_held = count_reports(reports, state.round)[0] > 0
+    return not (is_held & (len(reports) - refused_counts < members.majority)).any()
+
+
 def check_file_copies(
     state: StudyState, members: MemberSet, online: Mapping[Key, Status], removal_prefix: bytes | None
 ) -> None:

@@ -144,5 +144,30 @@ class CommandBatch(Record, frozen=True, tag=9):
     commands: tuple[Command, ...]
 
 
-Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNotice | CommandBatch
+class BatchRenewal(Record, frozen=True, tag=10):
+    """Replaces the repetition of a large `CommandBatch`, for a leader of protocol 8."""
+
+    signature: bytes
+    """That of the batch's last command."""
+    copy_number: int
+    """How many batches the sender's process has sent."""
+
+
+class BatchRequest(Record, frozen=True, tag=11):
+    """The leader lacks the batch of a `BatchRenewal` with this `copy_number`."""
+
+    copy_number: int
+
+
+Message = (
+    Heartbeat
+    | ReportRequest
+    | Directive
+    | Commit
+    | LeaverNotice
+    | ForkNotice
+    | CommandBatch
+    | BatchRenewal
+    | BatchRequest
+)
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)

@@ -269,6 +269,8 @@ class Progress(DataProgress, frozen=True, kw_only=True):
     quorum_margin: int
     heard_columns: bytes = b""
     """One byte for each member of the sender's group: 1 if the sender hears it."""
+    lacks_backfill_space: bool = False
+    """Whether the sender's disk has no space for an older model that it lacks. Protocol 7 does not report this."""
 
 
 def omit_round_reports(status: Status, progress: Progress) -> tuple[Status, Progress]:

@@ -53,6 +53,17 @@ class CommandQueue:
         self._last_added_at = now
         return True
 
+    def get_commands(self, key: Key) -> tuple[Command, ...]:
+        self._follow_log()
+        return batch.commands if (batch := self._batches.get(key)) else ()
+
+    def renew_batch(self, key: Key, signature: bytes, now: float) -> bool:
+        """Postpone the expiry of the batch of `key`, and return False unless its last command has `signature`."""
+        commands = self.get_commands(key)
+        if is_queued := bool(commands) and commands[-1].signature == signature:
+            self.add_batch(key, commands, now)
+        return is_queued
+
     def get_first_arrival(self) -> float:
         self._follow_log()
         return next((batch.first_received_at for batch in self._batches.values()), math.inf)

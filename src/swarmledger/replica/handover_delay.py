@@ -16,7 +16,7 @@ logger = logging.getLogger(__name__)
 
 
 class HandoverDelay:
-    """Serves one ballot. A site that downloads the newest model quickly, or nothing at all, delays no round."""
+    """Serves one ballot. A site that downloads the newest model quickly, or has no space, delays no round."""
 
     def __init__(self, history: History, detector: FailureDetector, now: float) -> None:
         self._history = history

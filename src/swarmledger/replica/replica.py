@@ -42,6 +42,8 @@ from swarmledger.planning.planner import Planner
 from swarmledger.protocol.deadlines import get_margin_seconds
 from swarmledger.protocol.failure_detector import FailureDetector, Observation
 from swarmledger.protocol.messages import (
+    BatchRenewal,
+    BatchRequest,
     CommandBatch,
     Commit,
     Directive,
@@ -119,6 +121,9 @@ class Replica:
         self.replication.decisions, self.replication.fork = decisions, fork
         self.election = Election(history, table, self.quorum, self.voter, environment, self._create_leader)
         self.commands = CommandQueue(history, self.detector)
+        self.requested_copy_number = 0
+        """The last copy of this site's batch that a leader has reported as missing."""
+        self.lacks_backfill_space = False
         self.log_confirmed_at = -math.inf
         """When a leader's phase 1 last showed that this peer has every committed command."""
         self.clock = RoundClock(history, table, now)
@@ -160,6 +165,13 @@ class Replica:
                 )
             case CommandBatch():
                 return self.commands.add_batch(source, message.commands, now)
+            case BatchRenewal() if self.is_participant(source):
+                if not self.commands.renew_batch(source, message.signature, now):
+                    self._actions.append(Send([source], BatchRequest(message.copy_number)))
+                    return True
+            case BatchRequest() if source == self.election.expected_leader:
+                self.requested_copy_number = message.copy_number
+                return True
             case ReportRequest() if self.is_participant(source):
                 self._heartbeats.request_report(source)
                 return True
@@ -315,6 +327,7 @@ class Replica:
             directive_version=directive.version if directive else None,
             quorum_margin=self.quorum.margin,
             heard_columns=self.detector.encode_heard_columns(state.members),
+            lacks_backfill_space=self.lacks_backfill_space,
             **asdict(get_progress()),
         )
         self._heartbeat_count += 1
