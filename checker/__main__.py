@@ -16,6 +16,7 @@ import uvloop
 
 from checker.agent import (
     CHANGE_SCENARIOS,
+    OPTIONAL_SCENARIOS,
     Batch,
     DiskReplacement,
     PauseWindow,
@@ -77,7 +78,7 @@ def select_scenarios(text: str | None, peer_count: int) -> list[str]:
     unavailable_names = LINK_SCENARIOS if peer_count > MAX_PROXIED_PEER_COUNT else ()
     if text is None:
         return [name for name in ALL_SCENARIOS if name not in unavailable_names]
-    names = parse_scenarios(text, ALL_SCENARIOS)
+    names = parse_scenarios(text, ALL_SCENARIOS + OPTIONAL_SCENARIOS)
     if refused_names := [name for name in names if name in unavailable_names]:
         raise HarnessError(f"--faults {','.join(refused_names)} needs at most {MAX_PROXIED_PEER_COUNT} --peers")
     return names
@@ -114,7 +115,11 @@ def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python -m checker", description="Check swarmledger's promises from outside.")
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", parents=[common, study, load], help="set up, record and analyze on this machine")
-    run.add_argument("--faults", help=f"any of {','.join(ALL_SCENARIOS)}; default: all that --peers allows")
+    run.add_argument(
+        "--faults",
+        help=f"any of {','.join(ALL_SCENARIOS)} (default: all of these that --peers allows), "
+        f"and of {','.join(OPTIONAL_SCENARIOS)}",
+    )
     run.add_argument("--directory", type=Path, help="keep sites and history here; default: only after a failure")
     run.add_argument("--lifecycle", action="store_true", help="grow from one founder, replace all disks and keys")
     run.add_argument("--scores", action="store_true", help="score every model, also late, and change the retention")

@@ -12,6 +12,7 @@ from typing import Any
 import aiohttp
 
 from checker.client import SiteClient
+from checker.combined_changes import make_combined_changes
 from checker.corrections import make_corrections
 from checker.disks import find_markers
 from checker.faults import FaultInjector
@@ -19,6 +20,7 @@ from checker.history import get_time
 from checker.lifecycle import Lifecycle
 from checker.machine import Machine
 from checker.membership import MEMBER_CHANGE_KINDS, change_batch, change_member
+from checker.pooled_statistics import pool_statistics
 from checker.scoring import Scoring
 from checker.site import Site
 from checker.study_changes import STUDY_CHANGE_KINDS, change_study, pause_and_revert, resume_study, set_values
@@ -28,6 +30,8 @@ from harness.polling import poll_until
 VERIFIED_SITE_COUNT = 5
 # These run concurrently with the faults, and need all members on this machine.
 CHANGE_SCENARIOS = ("membership", "settings")
+# These run likewise, but only if `--faults` names them.
+OPTIONAL_SCENARIOS = ("combined_changes", "statistics")
 
 
 @dataclass(frozen=True)
@@ -173,6 +177,10 @@ class Agent:
             await self.run_lifecycle()
         elif has_started:
             faults = self.task_group.create_task(self.run_faults())
+            if "statistics" in self.plan.scenarios:
+                windows.append(self.task_group.create_task(pool_statistics(machine, faults.done)))
+            if "combined_changes" in self.plan.scenarios:
+                await make_combined_changes(machine, self.start_client)
             if set(CHANGE_SCENARIOS) & set(self.plan.scenarios):
                 await self.run_changes(faults.done)
             await faults
@@ -221,7 +229,7 @@ class Agent:
         replacement, end_time = self.plan.disk_replacement, self.end_time
         if replacement is not None:
             end_time = self.start_time + replacement.start_seconds - self.settings.stall_limit_seconds
-        if names := [name for name in self.plan.scenarios if name not in CHANGE_SCENARIOS]:
+        if names := [name for name in self.plan.scenarios if name not in CHANGE_SCENARIOS + OPTIONAL_SCENARIOS]:
             await self.injector.run_scenarios(names, end_time, self.plan.gap_seconds)
         if replacement is not None:
             start_time = self.start_time + replacement.start_seconds

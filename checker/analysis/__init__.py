@@ -26,6 +26,8 @@ SCENARIO_COVERAGE = {
     "kill": "recoveries judged",
     "membership": "membership changes",
     "settings": "study changes: set",
+    "combined_changes": "models checked at a change of the members",
+    "statistics": "pooled totals checked",
 }
 SCORING_COVERAGE = (
     *("best models compared", "evaluations replaced by their key", "models kept for a slow evaluator"),
@@ -56,6 +58,8 @@ def check_promises(timeline: Timeline, report: Report, merge_limit: int | None, 
     ledger.check_outbound_only_leaders(timeline, report)
     durability.check_disks(timeline, report)
     durability.check_final_copies(timeline, report)
+    durability.check_handovers(timeline, report)
+    check_statistics(timeline, report)
     scores.check_evaluations(timeline, report)
     scores.check_best_models(timeline, report)
     durability.check_pruning(timeline, report)
@@ -75,6 +79,13 @@ def check_promises(timeline: Timeline, report: Report, merge_limit: int | None, 
     availability.measure_commit_gaps(timeline, report)
     availability.check_final_state(timeline, report)
     check_errors(timeline, report)
+
+
+def check_statistics(timeline: Timeline, report: Report) -> None:
+    for event in timeline.get_events("statistic"):
+        report.coverage["pooled totals checked"] += 1
+        if not event["is_correct"]:
+            report.add_violation("statistic", event["time"], f"{event['site']} has a wrong total {event['index']}")
 
 
 def check_errors(timeline: Timeline, report: Report) -> None:

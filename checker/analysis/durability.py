@@ -68,6 +68,27 @@ def check_final_copies(timeline: Timeline, report: Report) -> None:
                 report.add_violation("final_copies", timeline.end_time, message)
 
 
+def check_handovers(timeline: Timeline, report: Report) -> None:
+    """Directly after a change of the members, a majority of them has each model that is still retained later."""
+    for event in timeline.get_events("handover"):
+        last_round = timeline.get_latest_round(event["time"] + timeline.skew_seconds) + 1
+        retained_hashes = RequiredModels(timeline, last_round).hashes[last_round]
+        model_hashes = {get_model_hash(timeline, number) for number in range(event["round"] + 1)} & retained_hashes
+        start_time = event["time"] - timeline.settings.stall_limit_seconds
+        damaged_sites = {
+            item["site"]
+            for item in (*timeline.get_events("disk_loss"), *timeline.get_events("model_damage"))
+            if start_time < item["time"] < event["time"]
+        }
+        report.coverage["models checked at a change of the members"] += len(model_hashes)
+        for model_hash in sorted(model_hashes):
+            holders = damaged_sites & event["model_hashes"].keys()
+            holders |= {site for site, hashes in event["model_hashes"].items() if model_hash in hashes}
+            if len(holders) < compute_majority(len(event["model_hashes"])):
+                message = f"after round {event['round']}, only {sorted(holders)} hold the model {model_hash}"
+                report.add_violation("handover_copies", event["time"], message)
+
+
 def check_round(timeline: Timeline, report: Report, first: Event, kept_round_count: float) -> None:
     round_number = first["round"]
     members = timeline.get_member_sites(round_number)

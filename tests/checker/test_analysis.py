@@ -661,3 +661,16 @@ def test_history_of_killed_agent_is_readable(tmp_path):
     recorder.file.close()
     path.write_bytes(unfinished_content[:-8])
     assert [event["site"] for event in read_events([path])] == SITES[:1]
+
+
+@pytest.mark.parametrize("holder_count", [1, 2])
+def test_models_on_a_minority_after_a_change_of_the_members_fail(history, holder_count):
+    model_hashes = [entry["model_hash"][:16] for entry in history.entries]
+    holdings = {site: model_hashes[int(site not in SITES[:holder_count]) :] for site in SITES}
+    history.add("handover", 131, round=3, model_hashes=holdings)
+    assert history.get_failed_checks() == ({"handover_copies"} if holder_count == 1 else set())
+
+
+def test_wrong_pooled_total_fails(history):
+    history.add("statistic", 131, site=SITES[0], index=0, is_correct=False)
+    assert history.get_failed_checks() == {"statistic"}

@@ -54,6 +54,13 @@ def test_starts_from_checkpoints_pass(tmp_path, compression):
     )
 
 
+@pytest.mark.slow
+@pytest.mark.long_running
+def test_combined_changes_and_statistics_pass(tmp_path):
+    options = ["--peers", 3, "--seconds", 20, "--parameters", 500_000, "--faults", "combined_changes,statistics"]
+    assert run_checker("run", "--directory", tmp_path, *options) == 0
+
+
 DIFFERENCE_OPTIONS = ["--peers", 3, "--seconds", 15, "--faults", "audit", "--study", 'compression="int8"']
 
 
