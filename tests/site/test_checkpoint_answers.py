@@ -9,6 +9,7 @@ from swarmledger.api.metrics import PeerCollector
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.governance import AddMember
 from swarmledger.ledger.history import History
+from swarmledger.peer.consortium_view import ConsortiumView
 from swarmledger.peer.peer import Peer
 from swarmledger.site.successor import describe_missing_consent
 from tests.ledger.builders import Study
@@ -63,6 +64,7 @@ def test_site_that_joins_after_format_4_turned_secure_aggregation_off_has_not_co
             require_secure_aggregation=require_secure_aggregation, find_unmet_requirement=lambda state: None
         )
         peer = SimpleNamespace(key=key, config=config, history=study.history, consent=UnmaskingConsent(study.history))
+        peer.consortium = ConsortiumView()
         return Peer.find_unmet_requirement(peer)
 
     assert "without this site's approval" in find_unmet_requirement(study.keys[3], None)

@@ -197,7 +197,7 @@ class BlockPipeline:
 def copy_block(data: Buffer) -> tuple[Block, bytes]:
     """Also return the copy's result of `compute_checksums`, which is the same with and without the native module."""
     if native.HAS_BATCH_IO:
-        copy, *_, checksum = native.batch.copy_and_sum(data)
+        copy, checksum = native.batch.copy_and_sum(data)
         return Block([copy], [checksum]), checksum
     return Block([copy := bytearray(data)], _compute_part_checksums([copy])), compute_checksums([copy])[0]
 
