@@ -945,6 +945,11 @@ def test_submodule_must_exist_before_the_training_starts(peer, create_trainer, h
     assert model.statistics.step_count == 12
 
 
+@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="1000 is also Lightning's default")
+def test_explicit_limit_of_1000_epochs_is_the_length_of_an_epoch_schedule(create_trainer):
+    create_trainer(max_epochs=1000).fit(CounterModule("epoch"), LOADER)
+
+
 def test_limit_of_1000_epochs_needs_schedule_length_because_it_is_the_default(create_trainer):
     with pytest.raises(SwarmLedgerError, match=r"max_epochs=1000 .*schedule_length=N"):
         create_trainer(max_epochs=1000).fit(CounterModule("epoch"), LOADER)

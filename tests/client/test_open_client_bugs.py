@@ -1,0 +1,96 @@
+"""Known issues of the client's requests. Each test states the right behavior."""
+
+import contextlib
+import threading
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from swarmledger import Client
+from swarmledger.client import http
+from swarmledger.errors import SwarmLedgerError
+from tests.client import fake_peer
+
+
+@pytest.fixture
+def peer(start_fake_peer):
+    return start_fake_peer(safetensors.numpy.save({"weight": np.zeros(4, "f4")}), auto_commit=True)
+
+
+@pytest.mark.xfail(strict=True, raises=http.PeerUnreachableError, reason="only a discarded copy gets the new token")
+def test_retry_uses_the_new_token_of_a_study(peer, monkeypatch):
+    with (peer.site_directory / "peer.toml").open("a") as file:
+        file.write("is_consortium_study = true\n")
+    client = Client(peer.site_directory)
+    monkeypatch.setattr(fake_peer, "TOKEN", "new-token")
+    (peer.site_directory / "api.token").write_text("new-token\n")
+    assert client.get_model(0, timeout_seconds=3).round == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="every `pruned` counts as a race with retention")
+def test_get_model_does_not_repeat_its_request_for_a_deleted_model(peer, monkeypatch):
+    monkeypatch.setattr(peer, "commit", lambda: None)
+    peer.download_faults = ["prune"] * 20
+    with pytest.raises(SwarmLedgerError, match="pruned"):
+        Client(peer.site_directory).get_model()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lease counts as open until its socket reports the end")
+def test_lease_that_the_peer_has_dropped_in_an_outage_is_renewed(peer, monkeypatch):
+    handle_request, get_status, end_event = fake_peer._Handler.do_POST, peer.get_status, threading.Event()
+
+    def keep_lease_silent(handler):
+        handle_request(handler)
+        if handler.path.endswith("/lease"):
+            end_event.wait()
+
+    monkeypatch.setattr(fake_peer._Handler, "do_POST", keep_lease_silent)
+    with contextlib.ExitStack() as stack:
+        stack.callback(end_event.set)
+        tasks = stack.enter_context(contextlib.closing(Client(peer.site_directory).iter_tasks()))
+        task = next(tasks)
+        monkeypatch.setattr(peer, "get_status", lambda: get_status() | {"trainer": "lost"})
+        task.submit(task.weights, 1)
+        next(tasks)
+        assert peer.trainer_requests.count("lease") > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wait for the next task renews a lease")
+def test_lease_that_ends_during_a_task_is_renewed(peer, monkeypatch):
+    handle_request, renewal_event = fake_peer._Handler.do_POST, threading.Event()
+
+    def record_renewal(handler):
+        if handler.path.endswith("/lease"):
+            renewal_event.set()
+        handle_request(handler)
+
+    with contextlib.closing(Client(peer.site_directory).iter_tasks()) as tasks:
+        # The fake peer ends each lease at once, as a restart does.
+        next(tasks)
+        monkeypatch.setattr(fake_peer._Handler, "do_POST", record_renewal)
+        assert renewal_event.wait(5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an HTTP upload has no checksum of the trainer")
+@pytest.mark.parametrize("field", ["weight", "sample_count"])
+def test_bit_that_flips_before_the_peer_reads_an_upload_is_not_merged(create_cluster, monkeypatch, field):
+    cluster = create_cluster(1, weights={"weight": np.zeros(4, "f4")}, close_early=True, round_interval_seconds=600)
+    open_response, weights, flipped_paths = http.ApiConnection.open_response, {"weight": np.ones(4, "f4")}, []
+
+    def flip_first_upload(connection, method, path, headers=None, body_parts=(), *arguments, **options):
+        if method == "PUT" and not flipped_paths:
+            flipped_paths.append(path)
+            if field == "weight":
+                body_parts = [bytearray(b"".join(map(bytes, body_parts)))]
+                body_parts[0][-2] ^= 1
+            else:
+                path = path.replace("sample_count=100", "sample_count=900")
+        return open_response(connection, method, path, headers, body_parts, *arguments, **options)
+
+    monkeypatch.setattr(http.ApiConnection, "use_channel", lambda _: contextlib.nullcontext())
+    monkeypatch.setattr(http.ApiConnection, "open_response", flip_first_upload)
+    with Client(cluster[0].path) as client, contextlib.closing(client.iter_tasks()) as tasks:
+        next(tasks).submit(weights, 100)
+        merged_values = next(tasks).weights["weight"].tolist()
+    assert (merged_values, cluster[0].get_entry(1)["updates"][0]["sample_count"]) == ([1] * 4, 100)

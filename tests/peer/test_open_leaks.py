@@ -1,0 +1,125 @@
+"""Known leaks of one site's update or statistics. Each test states the right behavior."""
+
+import secrets
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from nacl.public import PrivateKey
+
+from harness import HarnessError
+from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.signing import Signer
+from swarmledger.ledger.statistics import ArrayValues, add_payloads, create_layout, encode_arrays
+from swarmledger.masking.seeds import Keyring
+from swarmledger.masking.statistics import mask_payload
+from swarmledger.report.pooled import hide_small_counts
+from swarmledger.report.records import PooledStatistic
+from tests.cli.test_withdrawal import merge_updates
+from tests.client.conftest import found_study  # noqa: F401
+from tests.consortium.conftest import create_consortium  # noqa: F401
+from tests.ledger.builders import Study, hash_text
+from tests.ledger.test_statistics import create_counts, create_operations, get_statistic, submit_arrays
+from tests.peer.test_contributions import SETTINGS
+from tests.peer.test_repeated_matrices import BASE, create_steps
+from tests.peer.test_sum_combinations import submit_steps
+from tests.support.cluster import run_command
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only sums with one base model are compared")
+def test_two_consecutive_sums_do_not_reveal_the_step_of_an_absent_site(create_cluster):
+    cluster, steps = create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS), create_steps(4, 1)
+    difference = submit_steps(cluster, steps)["weight"] - submit_steps(cluster, create_steps(3, 1))["weight"]
+    assert np.linalg.norm(difference - steps[3]["weight"]) > 0.5 * np.linalg.norm(steps[3]["weight"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step is no multiple of the base model")
+@pytest.mark.parametrize(
+    "step",
+    [-1e-3 * np.sign(BASE["weight"]), BASE["weight"].clip(-0.15, 0.15) - BASE["weight"]],
+    ids=["l2_penalty_of_adam", "clamp"],
+)
+def test_undeclared_step_without_data_does_not_hide_the_only_site_that_trains_a_matrix(create_cluster, step):
+    cluster = create_cluster(3, weights=BASE, secure_aggregation=True, **SETTINGS)
+    steps = create_steps(3, 1)
+    steps[0]["weight"] = steps[1]["weight"] = step
+    assert not submit_steps(cluster, steps)["weight"].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no entry precedes round 1 to record short-lived keys")
+def test_identity_key_does_not_reproduce_the_pair_masks_of_round_1():
+    study = Study(3, secure_aggregation=True)
+    keyring = Keyring(study.signers[0], study.state, secrets.token_bytes, PrivateKey.generate())
+    recovered = Keyring(study.signers[0], study.state, secrets.token_bytes)
+    assert not set(recovered.list_pair_masks()) & set(keyring.list_pair_masks())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the masks depend only on the identity keys")
+def test_identity_key_and_ledger_do_not_reveal_the_statistics_of_a_site():
+    study, arrays = Study(3), create_counts(450, 65, 7)
+    declaration, addition = create_operations(study, 0, arrays)
+    study.commit_operation([0], declaration)
+    payload, study_id = encode_arrays(create_layout(arrays), arrays, 3), study.state.study_id
+    masks = mask_payload(Signer(hash_text("key 0"), study_id), study_id, get_statistic(study), bytes(len(payload)))
+    assert add_payloads(addition.payload, [-int.from_bytes(masks)]) != payload
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check compares two arrays of one name")
+@pytest.mark.parametrize(
+    ("earlier_selections", "selection", "array_name"),
+    [([0b00111, 0b11100], 0b11011, "counts"), ([0b00111], 0b01111, "renamed")],
+    ids=["three_totals", "renamed_array"],
+)
+def test_total_that_determines_the_values_of_one_site_is_refused(earlier_selections, selection, array_name):
+    study = Study(5)
+    for earlier in earlier_selections:
+        indices = [study.keys.index(key) for index, key in enumerate(study.state.members.keys) if earlier >> index & 1]
+        submit_arrays(study, indices, create_counts(1), name=f"total-{earlier}", selection=bytes([earlier]))
+    with pytest.raises(LedgerError):
+        create_operations(study, 0, create_counts(1, array_name=array_name), selection=bytes([selection]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has the total before rounding")
+def test_float_total_in_the_ledger_does_not_reveal_a_small_value():
+    def add_values(*values):
+        site_arrays = [{"sum": ArrayValues("float64", [value])} for value in values]
+        first, *others = (encode_arrays(create_layout(arrays), arrays, 3) for arrays in site_arrays)
+        return add_payloads(first, map(int.from_bytes, others))
+
+    assert add_values(1e12, 2e12, 1e-6) == add_values(1e12, 2e12, 2e-6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report compares no two shown counts")
+def test_report_hides_one_of_two_counts_with_a_small_difference():
+    tables = [PooledStatistic(name, [], {"count": count}) for name, count in (("cohort", 522), ("adults", 519))]
+    hide_small_counts(tables, 10)
+    assert None in [table.sums["count"] for table in tables]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the default of min_updates stops growing at 3")
+def test_default_secure_sum_of_a_large_study_hides_a_site_from_two_others():
+    assert Study(20, secure_aggregation=True).state.contribution_rule.min_group_updates > 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain update_hash has no key")
+def test_update_hashes_do_not_link_two_plain_studies(create_consortium):  # noqa: F811
+    consortium = create_consortium(1)
+    studies = [consortium.create_study(name, **SETTINGS) for name in ("first", "second")]
+    first, second = (study[0].get_entry(merge_updates(study, study.peers))["updates"][0] for study in studies)
+    assert first["update_hash"] != second["update_hash"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the founder's record classifies every file")
+def test_publication_needs_the_publishers_own_list_of_local_tensors(found_study, tmp_path):  # noqa: F811
+    torch = pytest.importorskip("torch")
+    from swarmledger.torch import save_model
+
+    module = torch.nn.ModuleDict({"body": torch.nn.Linear(4, 4), "head": torch.nn.Linear(4, 2)})
+    save_model(module, tmp_path / "initial.safetensors", "head.*")
+    peer = found_study(tmp_path / "initial.safetensors")[0]
+    peer.wait_for_state("ready")
+    # This site's trainer would also keep body.bias local.
+    weights = {name: tensor.numpy() + 1 for name, tensor in module.state_dict().items()}
+    safetensors.numpy.save_file(weights, tmp_path / "local.safetensors")
+    with pytest.raises(HarnessError, match="which tensors stay"):
+        run_command("model", "publish", peer.path, tmp_path / "local.safetensors", "--name", "baseline")
