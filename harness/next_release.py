@@ -56,8 +56,7 @@ _REPLACEMENTS = (
     (
         "ledger/views.py",
         '        "updates": [_',
-        '        **({"leader_release": entry.leader_release} if entry.rules.has_next_fields else {}),\n'
-        '        "updates": [_',
+        '        **({"leader_release": entry.leader_release} if entry.leader_release else {}),\n        "updates": [_',
     ),
 )
 
