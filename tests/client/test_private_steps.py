@@ -1,5 +1,6 @@
 """The callback verifies each step of Opacus, and draws its noise and its sample."""
 
+import contextlib
 import itertools
 
 import pytest
@@ -65,6 +66,38 @@ def test_empty_samples_are_steps(start_trainer):
     for batch in batches:
         trainer.take_step(batch)
     assert any(len(inputs) == 0 for inputs, _ in batches)
+
+
+@pytest.mark.parametrize("worker_count", [0, 2])
+@pytest.mark.parametrize("options", [{}, GHOST], ids=str)
+def test_next_epoch_continues_a_split_sample(start_trainer, options, worker_count):
+    """Lightning and Hugging Face end an epoch after `len(loader)` batches, which only estimates their number."""
+    dataset = torch.utils.data.TensorDataset(torch.randn(400, 4), torch.arange(400.0)[:, None])
+    loader = torch.utils.data.DataLoader(dataset, batch_size=400, num_workers=worker_count)
+    trainer, indices = start_trainer(data_loader=loader, **options), []
+    for _ in range(4):
+        manager = BatchMemoryManager(
+            data_loader=trainer.loader, max_physical_batch_size=50, optimizer=trainer.optimizer
+        )
+        with manager as split_loader:
+            for batch in itertools.islice(split_loader, 6):
+                trainer.take_step(batch)
+                indices += batch[1].flatten().tolist()
+    assert indices == 3 * list(range(400)) and trainer.engine.accountant.history == [(2.0, 1.0, 3)]
+
+
+@pytest.mark.parametrize("options", [{}, GHOST], ids=str)
+def test_new_callback_discards_the_sum_of_an_interrupted_sample(start_trainer, options):
+    trainer = start_trainer(**options)
+    manager = BatchMemoryManager(data_loader=trainer.loader, max_physical_batch_size=4, optimizer=trainer.optimizer)
+    with manager as loader:
+        trainer.take_step(next(iter(loader)))
+        trainer.callback.close()
+        start_trainer(trainer).optimizer.zero_grad()
+        assert all(parameter.summed_grad is None for parameter in trainer.optimizer.params)
+        for batch in loader:
+            trainer.take_step(batch)
+    assert trainer.engine.accountant.history[0][2] == 10
 
 
 def draw_noise(trainer):
@@ -219,7 +252,7 @@ def use_parameter_outside_its_layer(trainer):
         (GHOST | {"criterion": nn.MSELoss()}, use_column_loss, "one value per record"),
         (GHOST, lower_noise_norm, "clipped to 1 with noise for a max_grad_norm of 0.5"),
         (PER_LAYER, lower_noise_norm, "clipped to 1 with noise for a max_grad_norm of 0.5"),
-        (GHOST, use_parameter_outside_its_layer, "a sum of gradients with the norm"),
+        (GHOST, use_parameter_outside_its_layer, "'0.bias' outside the forward pass of its layer"),
     ],
 )
 def test_rows_must_be_clipped_to_the_norm_of_the_noise(start_trainer, options, take_step, message):
@@ -228,6 +261,47 @@ def test_rows_must_be_clipped_to_the_norm_of_the_noise(start_trainer, options, t
     with pytest.raises(SwarmLedgerError, match=message):
         take_step(trainer)
     assert trainer.module[0].weight.equal(weight)
+
+
+@pytest.mark.parametrize("has_autocast", [False, True])
+def test_ghost_clipping_refuses_a_second_use_of_a_weight(start_trainer, has_autocast):
+    """A tied head adds too little to exceed the bound of the whole sum."""
+    trainer = start_trainer(**GHOST)
+    for is_tied in (False, True):
+        inputs, targets = next(iter(trainer.loader))
+        with torch.autocast("cpu", enabled=has_autocast):
+            outputs = trainer.model(inputs)
+            if is_tied:
+                outputs = outputs + 1e-3 * nn.functional.linear(inputs, trainer.module[2].weight)
+            loss = trainer.criteria[0](outputs, targets)
+        loss.backward()
+        with pytest.raises(SwarmLedgerError, match=r"'2\.weight'") if is_tied else contextlib.nullcontext():
+            trainer.optimizer.step()
+        trainer.optimizer.zero_grad()
+
+
+class Scale(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.factor = nn.Parameter(torch.ones(4))
+
+    def forward(self, inputs):
+        return inputs * self.factor
+
+
+MISSED_USE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a layer may use it repeatedly")
+
+
+@pytest.mark.parametrize("scale", [1e6, pytest.param(1e-3, marks=MISSED_USE)])
+def test_ghost_clipping_refuses_a_second_use_of_a_custom_layers_parameter(create_cluster, scale):
+    (model := create_model())[1] = Scale()
+    weights = {name: value.numpy() for name, value in model.state_dict().items()}
+    trainer = Trainer(model, **GHOST)
+    trainer.begin_training(create_cluster(1, **list_settings(8) | {"weights": weights})[0].path)
+    inputs, targets = next(iter(trainer.loader))
+    (trainer.criteria[0](trainer.model(inputs), targets) + scale * inputs.abs() @ model[1].factor).backward()
+    with contextlib.closing(trainer.callback), pytest.raises(SwarmLedgerError, match="a sum of gradients with"):
+        trainer.optimizer.step()
 
 
 def test_ghost_clipping_refuses_a_parameter_that_was_unfrozen_later(start_trainer):

@@ -50,7 +50,7 @@ class PrivacyMonitor:
         for monitor in [item for item in _monitors if item._module is module]:
             monitor.release()
         optimizer = _find_private_optimizer(module, optimizers)
-        self._samples = SampleRegistry()
+        self._samples = SampleRegistry(optimizer)
         self._start_verifier(optimizer)
         _monitors.add(self)
 

@@ -10,10 +10,11 @@ Two classes fail that check. `DistributedPerLayerOptimizer` clips and adds noise
 import functools
 import importlib
 import math
+from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 
@@ -90,13 +91,21 @@ class ClippedSum:
         self.clipping_norm = max(self.clipping_norm, clipping_norm)
 
 
+class _GhostPass(NamedTuple):
+    """A backward pass of the loss of ghost clipping."""
+
+    module: Any
+    loss_shape: torch.Size
+    gradient_checksums: list[int]
+    reused_parameter_name: str | None
+
+
 class ClippingMeter:
     """Observes `optimizer` until `hooks` is closed."""
 
     def __init__(self, optimizer: Any, hooks: ExitStack) -> None:
         self._optimizer, self._sum = optimizer, ClippedSum()
-        self._ghost_pass: tuple[Any, torch.Size, list[int]] | None = None
-        """The Opacus module, the loss's shape and the gradients' checksums of the last clipping backward pass."""
+        self._ghost_pass: _GhostPass | None = None
         method: Callable[[Callable[[], None]], None]
         if "DPOptimizerFastGradientClipping" in get_class_names(optimizer):
             _patch_ghost_loss()
@@ -149,13 +158,18 @@ class ClippingMeter:
     def _accumulate_ghost_gradients(self, accumulate_gradients: Callable[[], None]) -> None:
         """With ghost clipping, the loss's `backward` clips. The optimizer takes any gradient that it finds."""
         ghost_pass, self._ghost_pass = self._ghost_pass, None
-        if ghost_pass is None or ghost_pass[2] != self._compute_gradient_checksums():
+        if ghost_pass is None or ghost_pass.gradient_checksums != self._compute_gradient_checksums():
             raise create_refusal(
                 "gradients that ghost clipping has not clipped; compute the whole loss with the criterion that "
                 "PrivacyEngine.make_private returns, and leave the gradients of its backward pass unchanged"
             )
-        module, loss_shape, _ = ghost_pass
+        module, loss_shape, _, reused_name = ghost_pass
         check_opacus_class(module)
+        if reused_name is not None:
+            raise create_refusal(
+                f"a loss that uses {reused_name!r} outside the forward pass of its layer, as a tied head or a penalty "
+                "does, because ghost clipping omits that gradient from the norm; untie it, or use weight_decay"
+            )
         if loss_shape != (norm_shape := module.per_sample_gradient_norms.shape):
             raise create_refusal(
                 f"a per-sample loss of shape {tuple(loss_shape)}, across which ghost clipping would broadcast its "
@@ -177,8 +191,41 @@ def _patch_ghost_loss() -> None:
     run_backward = loss_class.backward
 
     def run_recorded_backward(loss: Any) -> None:
+        meter = _ghost_meters.get(loss.optimizer)
+        reused_name = None if meter is None else _find_reused_parameter(loss.module, loss.loss_per_sample)
         run_backward(loss)
-        if (meter := _ghost_meters.get(loss.optimizer)) is not None:
-            meter._ghost_pass = loss.module, loss.loss_per_sample.shape, meter._compute_gradient_checksums()
+        if meter is not None:
+            checksums = meter._compute_gradient_checksums()
+            meter._ghost_pass = _GhostPass(loss.module, loss.loss_per_sample.shape, checksums, reused_name)
 
     loss_class.backward = run_recorded_backward
+
+
+def _find_reused_parameter(opacus_module: Any, loss: torch.Tensor) -> str | None:
+    """Return the name of a parameter that `loss` uses more often than Opacus has recorded a call of its layer.
+
+    It covers PyTorch's own layers, which use each parameter once. Call it before the backward pass.
+    """
+    module, call_counts = opacus_module._module, Counter[torch.Tensor]()
+    for layer in module.modules():
+        if type(layer) in opacus_module.GRAD_SAMPLERS and type(layer).__module__.startswith("torch.nn."):
+            call_counts.update(list(layer.parameters()) * len(getattr(layer, "activations", ())))
+    use_counts = _count_leaf_uses(loss)
+    return next((name for name, item in module.named_parameters() if 0 < call_counts[item] < use_counts[item]), None)
+
+
+def _count_leaf_uses(loss: torch.Tensor) -> Counter[torch.Tensor]:
+    """Count the edges of the autograd graph to each leaf tensor."""
+    use_counts, visited_nodes = Counter[torch.Tensor](), set()
+    nodes: list[Any] = [loss.grad_fn]
+    while nodes:
+        node = nodes.pop()
+        # Autocast shares one cast of a weight among its uses.
+        while node is not None and node.name() == "ToCopyBackward0":
+            node = node.next_functions[0][0]
+        if hasattr(node, "variable"):
+            use_counts[node.variable] += 1
+        elif node is not None and node not in visited_nodes:
+            visited_nodes.add(node)
+            nodes += (child for child, _ in node.next_functions)
+    return use_counts

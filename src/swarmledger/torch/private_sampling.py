@@ -6,10 +6,11 @@ The samplers' classes are patched, because a framework may create or copy a load
 
 import functools
 import importlib
+import math
 import threading
 import weakref
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, deque
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import torch
@@ -25,6 +26,8 @@ _SAMPLER_NAMES = frozenset({"UniformWithReplacementSampler", "DistributedUniform
 # A prefetching thread may draw the samples.
 _lock = threading.Lock()
 _registries: "weakref.WeakSet[SampleRegistry]" = weakref.WeakSet()
+_splitters: "weakref.WeakKeyDictionary[Any, _SampleSplitter]" = weakref.WeakKeyDictionary()
+"""By their optimizers."""
 
 
 class _Sample(NamedTuple):
@@ -40,8 +43,14 @@ class SampleRegistry:
     Loaders prefetch samples and may discard them, so a step is matched with a sample by its size.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, optimizer: Any) -> None:
         self._unused_samples: Counter[_Sample] = Counter()
+        # An interrupted training may have left the sum of a part of a sample, whose rows no verifier has counted.
+        _splitters.pop(optimizer, None)
+        optimizer._step_skip_queue.clear()
+        if optimizer._is_last_step_skipped:
+            optimizer._is_last_step_skipped = False
+            optimizer.zero_grad()
         with _lock:
             _patch_samplers()
             _registries.add(self)
@@ -62,14 +71,58 @@ class SampleRegistry:
         return False
 
 
+class _SampleSplitter:
+    """Splits samples into physical batches for `BatchMemoryManager`, and continues each in the next epoch.
+
+    Frameworks end an epoch after `len(loader)` batches, which may be inside a sample. Dropping that sample would select
+    the steps by their sizes.
+    """
+
+    def __init__(self, record_count: int | None) -> None:
+        self.record_count = record_count
+        """The indices are valid only for a data set of this size."""
+        self._pending_batches: deque[tuple[list[int], bool]] = deque()
+        """Each has its indices, and whether the optimizer skips its step."""
+        self._announced_batches: deque[tuple[list[int], bool]] = deque()
+
+    def iterate_batches(self, sampler: Any) -> Iterator[list[int]]:
+        pending, announced = self._pending_batches, self._announced_batches
+        # The optimizer removes a signal in each step, so the others belong to batches that a loader has discarded.
+        signals = sampler.optimizer._step_skip_queue
+        pending.extendleft(announced.pop() for _ in range(min(len(announced), len(signals))))
+        announced.clear()
+        signals.clear()
+        samples = iter(sampler.sampler)
+        while True:
+            if not pending:
+                if (sample := next(samples, None)) is None:
+                    return
+                parts = torch.as_tensor(sample).tensor_split(max(1, math.ceil(len(sample) / sampler.max_batch_size)))
+                pending.extend((part.tolist(), part is not parts[-1]) for part in parts)
+            while len(announced) > len(signals):
+                announced.popleft()
+            announced.append(batch := pending.popleft())
+            sampler.optimizer.signal_skip_step(batch[1])
+            yield batch[0]
+
+
 @functools.cache
 def _patch_samplers() -> None:
-    def patch_sampler(sampler_class: Any) -> None:
+    def patch_sampler(module_name: str, class_name: str, iterate: Callable[[Any], Iterator[list[int]]]) -> None:
+        sampler_class = getattr(importlib.import_module(f"opacus.utils.{module_name}"), class_name)
         iterate_samples = sampler_class.__iter__
-        sampler_class.__iter__ = lambda sampler: (_draw_samples if _registries else iterate_samples)(sampler)
+        sampler_class.__iter__ = lambda sampler: (iterate if _registries else iterate_samples)(sampler)
 
     for name in _SAMPLER_NAMES:
-        patch_sampler(getattr(importlib.import_module("opacus.utils.uniform_sampler"), name))
+        patch_sampler("uniform_sampler", name, _draw_samples)
+    patch_sampler("batch_memory_manager", "BatchSplittingSampler", _split_samples)
+
+
+def _split_samples(sampler: Any) -> Iterator[list[int]]:
+    splitter, record_count = _splitters.get(sampler.optimizer), getattr(sampler.sampler, "num_samples", None)
+    if splitter is None or splitter.record_count != record_count:
+        splitter = _splitters[sampler.optimizer] = _SampleSplitter(record_count)
+    return splitter.iterate_batches(sampler)
 
 
 def _draw_samples(sampler: Any) -> Iterator[list[int]]:
