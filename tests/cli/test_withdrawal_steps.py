@@ -167,3 +167,26 @@ def test_private_study_continues_from_an_earlier_study_of_its_data_set(create_co
     if exit_code:
         assert "holds the budget" in error
         pytest.fail(error)
+
+
+def test_printed_steps_keep_the_unaffected_final_model(create_consortium, cli):  # noqa: F811
+    consortium = create_consortium(4)
+    study, roots = consortium.create_study("first", **SETTINGS), [peer.path for peer in consortium]
+    cli.get_output("end-training", study[3].path)
+    for _ in range(3):
+        train_study(study, 1, study.peers[:3])
+    base_round, model_hashes = study.get_committed_round(), train_study(study, 1, study.peers[::-1])
+    final_model = study[0].get_model(base_round)
+    pause_study(cli, study)
+    apply_change(cli, study.peers[:3], "study", "revert", "--round", base_round)
+    arguments = "audit", study[0].path, "--without", study[3].name
+    assert cli.get_json(*arguments)["deletion_steps"][0]["unaffected_rounds"] == [base_round - 2, base_round - 1]
+
+    run_printed_command(cli, f"swarmledger study finish {study[0].path}", roots)
+    output = cli.get_output(*arguments)
+    assert f"the unaffected rounds {study.get_committed_round()}, " in output
+    export_command, deletion_command = list_printed_commands(output)
+    cli.get_output(*shlex.split(export_command)[1:])
+    run_printed_command(cli, deletion_command, roots)
+    wait_until(lambda: not list_model_paths(roots[0], model_hashes), "the deletion")
+    assert Path(shlex.split(export_command)[-1]).read_bytes() == final_model

@@ -211,7 +211,7 @@ def _list_deletion_steps(study: _Study, audit_options: Sequence[str], needs_repe
         return list_pruning_steps(site, history, affected_rounds)
     if needs_repetition:
         return [create_audit_step(site, history, audit_options)]
-    return list_ending_steps(site, history)
+    return list_ending_steps(site, history, study.list_unaffected_rounds())
 
 
 def _check_consortium_ledgers(studies: Sequence[_Study]) -> None:
