@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.polling import wait_until
 from harness.processes import run_command, run_json_command
 from tests.consortium.test_founding import get_error
 
@@ -24,3 +25,19 @@ def test_successor_keeps_its_fold_and_its_sites(create_consortium):
     path.write_text('name = "other"\n[training]\nfold = 0\n')
     response = run_json_command(*command, *members, "--allow-setting-changes")
     assert "training.fold from 1 to 0" in response["changed_settings"]
+
+
+def test_successor_invites_a_removed_site_only_by_name(create_consortium):
+    consortium = create_consortium(3)
+    study = consortium.create_study("first")
+    study.start_trainers()
+    wait_until(lambda: all(len(peer.get_status()["members"]) == 3 for peer in study), "all members")
+    for peer in study[:2]:
+        run_command("member", "remove", peer.path, study[2].name)
+    wait_until(lambda: len(study[0].get_status()["members"]) == 2, "the removal")
+    path = consortium.directory / "next.toml"
+    path.write_text('name = "next"\n')
+    command = "study", "create", consortium[0].path, path, "--continue-from", study[0].path, "--round", 0
+    error = get_error(*command)
+    assert "has removed site-0002" in error and "--members site-0000,site-0001," in error
+    run_command(*command, "--members", "site-0000,site-0001,site-0002")

@@ -4,7 +4,6 @@ import hashlib
 import itertools
 import json
 import secrets
-import shlex
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -67,7 +66,7 @@ def create_study(
     from swarmledger.site.model_file import ModelFile
     from swarmledger.site.reader import SiteReader
     from swarmledger.site.study_file import read_study_settings
-    from swarmledger.site.successor import inherit_spending
+    from swarmledger.site.successor import check_default_invitation, inherit_spending
 
     if (continue_from is None) != (round_number is None):
         raise click.UsageError("--continue-from and --round must be passed together")
@@ -78,7 +77,6 @@ def create_study(
     with SiteReader(site) as reader:
         reader.check_database()
         consortium_id, members = reader.history.state.study_id, list(reader.history.state.members)
-        restricted_ids = {study.study_id for item in reader.studies if item.invited_keys for study in item.studies}
         # Every member's release supports the consortium's format.
         version = reader.history.state.configuration.next_format_version
     settings_list = [_sign_settings(settings, site, consortium_id) for settings in settings_list]
@@ -94,12 +92,8 @@ def create_study(
                 create_genesis(settings, invited, layout, digest, predecessor, version) for settings in settings_list
             ]
             geneses = [inherit_spending(reader.history.state, genesis) for genesis in geneses]
-            if member_names is None and reader.history.state.study_id in restricted_ids:
-                names = [member.name for member in members if member.key in reader.history.state.members]
-                raise SwarmLedgerError(
-                    "the predecessor invited only some sites, and every member of a successor gets its model; pass "
-                    f"--members {shlex.quote(','.join(names))}, or name further sites there"
-                )
+            if member_names is None:
+                check_default_invitation(site, reader.history)
             for genesis in geneses:
                 changes += compare_with_predecessor(reader, genesis, allow_setting_changes)
             if model_path is None:

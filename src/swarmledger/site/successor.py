@@ -1,6 +1,7 @@
 """Compares a successor's study.toml with the settings that the members of its predecessor last agreed on."""
 
 import json
+import shlex
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
@@ -13,7 +14,10 @@ from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.history import History
 from swarmledger.ledger.settings import StudySettings, flatten_table
+from swarmledger.ledger.site_keys import find_site_keys
 from swarmledger.ledger.state import StudyState
+from swarmledger.site.directory import Site
+from swarmledger.site.reader import SiteReader
 from swarmledger.text import format_list
 
 
@@ -84,6 +88,27 @@ def inherit_spending(latest: StudyState, successor: Genesis) -> Genesis:
             f"{format_list(absent_names)}; a site keeps its name in a successor, and a new site can join it later"
         )
     return msgspec.structs.replace(successor, privacy_accounts=inherited)
+
+
+def check_default_invitation(site: Site, predecessor: History) -> None:
+    """Refuse a successor of all sites of the consortium of `site` if `predecessor` has excluded some."""
+    with SiteReader(site) as reader:
+        history = reader.history
+        restricted_ids = {study.study_id for item in reader.studies if item.invited_keys for study in item.studies}
+        site_keys = {
+            member.name: find_site_keys(history, member.key) if history.is_complete else {member.key}
+            for member in history.state.members
+        }
+    names = [name for name, keys in site_keys.items() if not keys.isdisjoint(predecessor.state.members.keys)]
+    removed_names = [
+        name for name in site_keys if name not in names and site_keys[name] & predecessor.departures.keys()
+    ]
+    if removed_names or predecessor.state.study_id in restricted_ids:
+        reason = f"has removed {format_list(removed_names)}" if removed_names else "invited only some sites"
+        raise SwarmLedgerError(
+            f"the predecessor {reason}, and every member of a successor gets its model; pass "
+            f"--members {shlex.quote(','.join(names))}, or name further sites there"
+        )
 
 
 def check_successor_settings(
