@@ -99,7 +99,7 @@ class SimulatedConnection:
         self.last_received_at = network.fabric.loop.now
         self.is_receiving_frame = False
         self.error: Exception | None = None
-        self.encrypted_byte_count = 0
+        self.encrypted_byte_count = self.sent_byte_count = 0
         self.inbox: collections.deque[tuple[float, bytes | None, bytes]] = collections.deque()
         self._network = network
         self._fabric = network.fabric
@@ -126,6 +126,7 @@ class SimulatedConnection:
         fabric.checksum = zlib.crc32(header, zlib.crc32(self._loop.now.hex().encode(), fabric.checksum))
         self._network.traffic.bytes_sent += byte_count
         self.encrypted_byte_count += byte_count
+        self.sent_byte_count += byte_count
         if remote._is_closed:
             if remote.host.has_power and not self.inbox:
                 remote._enqueue_frame(None, b"", 0.0)

@@ -1,10 +1,12 @@
 import asyncio
+import random
 from types import SimpleNamespace
 
 import pytest
 
 from simulator.loop import VirtualLoop
 from swarmledger.transfer.pacer import BACKFILL_RANK, Pacer, TokenBucket
+from swarmledger.transport.links import Link
 from swarmledger.transport.rpc import BulkReply
 
 CAPACITY_BYTES_PER_SECOND = 1_000_000
@@ -13,9 +15,8 @@ CAPACITY_BYTES_PER_SECOND = 1_000_000
 def measure_pace(backlog_bytes, is_live):
     """Return the pace as a fraction of the capacity, in virtual time. The path and a reply each have 100,000 bytes."""
     loop, times = VirtualLoop(), []
-    link = SimpleNamespace(
-        is_live=is_live, connection=SimpleNamespace(count_unacknowledged_bytes=lambda: backlog_bytes)
-    )
+    connection = SimpleNamespace(count_unacknowledged_bytes=lambda: backlog_bytes, sent_byte_count=0, is_loopback=False)
+    link = Link(connection, 0.0, is_live=is_live)
     links = SimpleNamespace(round_trip_seconds=0.06, by_key={b"owner": link})
 
     async def send_chunks():
@@ -100,31 +101,55 @@ def test_study_that_was_idle_goes_first_for_a_bounded_number_of_bytes():
     assert measure_send_order(create_replies) == 10 * "a" + 6 * "b" + "abab" + 8 * "a"
 
 
-def measure_upload(capacity, link_rate, round_trip_seconds, reply_bytes, reply_count):
-    """Return the duration of an upload over a link with one queue, and the longest delay in that queue."""
-    loop, link_free_at, delays, acknowledgments = VirtualLoop(), [0.0], [], []
+class ModelLink:
+    """A link with one queue, and its connection. A proxy acknowledges up to `proxy_bytes` of that queue."""
 
-    def count_unacknowledged_bytes():
-        now = asyncio.get_running_loop().time()
-        return sum(min(reply_bytes, (time - now) * link_rate) for time in acknowledgments if time > now)
+    is_live, is_loopback = True, False
 
-    connection = SimpleNamespace(count_unacknowledged_bytes=count_unacknowledged_bytes)
-    by_key = {b"owner": SimpleNamespace(is_live=True, connection=connection)}
+    def __init__(self, rate, round_trip_seconds, proxy_bytes):
+        self.connection, self.sent_byte_count, self.free_at, self.longest_delay = self, 0, 0.0, 0.0
+        self._rate, self._round_trip_seconds, self._proxy_bytes = rate, round_trip_seconds, proxy_bytes
+        self._loop, self._acknowledgments = asyncio.get_running_loop(), []
+
+    def send_reply(self, byte_count):
+        now = self._loop.time()
+        self.longest_delay = max(self.longest_delay, self.free_at - now)
+        self.free_at = max(self.free_at, now) + byte_count / self._rate
+        self.sent_byte_count += byte_count
+        self._acknowledgments.append((self.free_at + self._round_trip_seconds, byte_count))
+
+    def count_unacknowledged_bytes(self):
+        now = self._loop.time()
+        counts = (min(count, (time - now) * self._rate) for time, count in self._acknowledgments if time > now)
+        return max(0, sum(counts) - self._proxy_bytes)
+
+    def request_delivery_confirmation(self, now, on_delivery):
+        self._loop.call_at(max(self.free_at, now) + self._round_trip_seconds, on_delivery)
+
+
+def measure_upload(capacity, link_rate, round_trip_seconds, reply_bytes, reply_count, proxy_bytes=0, max_lag_seconds=0):
+    """Return the duration of an upload, and the longest delay in the link's queue.
+
+    The pacer's timers are up to `max_lag_seconds` late.
+    """
+    generator, results = random.Random(0), []
 
     async def send_chunks():
-        get_time = asyncio.get_running_loop().time
-        started_at = get_time()
-        links = SimpleNamespace(round_trip_seconds=round_trip_seconds, by_key=by_key)
-        pacer = Pacer(SimpleNamespace(capacity=capacity), links)
+        loop, link = asyncio.get_running_loop(), ModelLink(link_rate, round_trip_seconds, proxy_bytes)
+        started_at, bucket = loop.time(), TokenBucket()
+        bucket._loop = SimpleNamespace(
+            time=loop.time,
+            call_at=lambda time, callback: loop.call_at(time + generator.uniform(0, max_lag_seconds), callback),
+        )
+        links = SimpleNamespace(round_trip_seconds=round_trip_seconds, by_key={b"owner": link})
+        pacer = Pacer(SimpleNamespace(capacity=capacity), links, bucket)
         for index in range(reply_count):
             await pacer.acquire_send_budget(index, reply_bytes)
-            delays.append(max(0.0, link_free_at[0] - get_time()))
-            link_free_at[0] = get_time() + delays[-1] + reply_bytes / link_rate
-            acknowledgments.append(link_free_at[0] + round_trip_seconds)
-        link_free_at[0] -= started_at
+            link.send_reply(reply_bytes)
+        results.extend((link.free_at - started_at, link.longest_delay))
 
-    loop.run_simulation(send_chunks())
-    return link_free_at[0], max(delays)
+    VirtualLoop().run_simulation(send_chunks())
+    return results
 
 
 @pytest.mark.parametrize("round_trip_seconds", [0.001, 0.08])
@@ -136,3 +161,23 @@ def test_pace_rises_above_a_low_estimate_and_keeps_the_queue_short(capacity, rep
     # A reply that takes most of a round trip looks like a queue, so the pace may end near half of the link's rate.
     assert seconds < byte_count / link_rate * (1.02 if capacity == link_rate else 2.5)
     assert delay < (0.1 if capacity == link_rate else 0.3)
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.001, 0.08])
+@pytest.mark.parametrize("capacity", [125, 4e6], ids=["heartbeat_rate", "correct"])
+def test_proxy_that_hides_its_queue_raises_no_pace_above_the_link(capacity, round_trip_seconds):
+    """At the highest pacing gain, a fifth of the upload is still queued at its end."""
+    link_rate, byte_count = 4e6, 2**25
+    seconds, delay = measure_upload(capacity, link_rate, round_trip_seconds, 2**16, 2**9, proxy_bytes=byte_count)
+    assert seconds < byte_count / link_rate + (0.01 if capacity == link_rate else 5)
+    assert delay < byte_count / link_rate * 0.21
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.001, 0.08])
+@pytest.mark.parametrize(("proxy_bytes", "max_lag_seconds"), [(2**21, 0), (0, 0.05), (0, 0.2), (2**21, 0.05)])
+def test_correct_estimate_keeps_the_queue_short_with_a_proxy_or_late_timers(
+    proxy_bytes, max_lag_seconds, round_trip_seconds
+):
+    link_rate = 4e6
+    _, delay = measure_upload(link_rate, link_rate, round_trip_seconds, 2**16, 2**9, proxy_bytes, max_lag_seconds)
+    assert delay < proxy_bytes / link_rate + 0.12

@@ -11,6 +11,7 @@ import uvloop
 
 from harness.polling import poll_until
 from swarmledger.transport.dialer import Dialer
+from swarmledger.transport.frames import Packet, PacketKind, encode_frame
 from swarmledger.transport.links import Links
 from swarmledger.transport.router import Router
 from swarmledger.transport.rpc import BulkReply, Rpc, RpcError
@@ -146,5 +147,25 @@ def test_exception_in_a_frame_handler_is_recorded_as_an_internal_error(run_pair)
         client.rpc.send_message([server.key], "message")
         assert await poll_until(lambda: server.closed_count, TIMEOUT_SECONDS)
         assert "internal error in this site's peer (ZeroDivisionError)" in server.links.mismatches[client.key]
+
+    run_pair(check_connection)
+
+
+@pytest.mark.parametrize("is_native", [True, False])
+def test_delivery_is_confirmed_after_the_queued_payloads(run_pair, monkeypatch, is_native):
+    if not is_native:
+        monkeypatch.setattr("swarmledger.transport.tls.find_fallback_reason", lambda: "the test selects the fallback")
+
+    async def check_connection(client, server):
+        link, payload_sizes, confirmed_sizes = client.links.by_key[server.key], [], []
+        server.links.on_packet = lambda link, packet, payload: payload_sizes.append(len(payload))
+        for _ in range(12):
+            link.connection.send_frame(encode_frame(Packet(PacketKind.REPLY, 0, msgspec.Raw(b"\xc0"))), PAYLOAD)
+        # No regular ping has a negative time.
+        link.request_delivery_confirmation(-1.0, lambda: confirmed_sizes.append(sum(payload_sizes)))
+        assert await poll_until(lambda: confirmed_sizes, TIMEOUT_SECONDS)
+        assert confirmed_sizes == [12 * len(PAYLOAD)]
+        assert link.connection.sent_byte_count > 12 * len(PAYLOAD)
+        assert max(link.round_trips, default=0) < TIMEOUT_SECONDS
 
     run_pair(check_connection)

@@ -3,14 +3,13 @@
 Left to TCP, some owners would get their chunks several times later than others, and the gather waits for the last.
 The pace falls while more bytes are unacknowledged than the path holds. Otherwise a long upload keeps the router's queue
 full, and a connection whose retransmissions are lost in it stays silent for longer than the failure timeout.
-While replies wait and nothing queues in the path, the estimate of the link is too low, and the pace rises above it.
+The highest pace exceeds the estimate of the link, so a low estimate is replaced by the rate that the link delivers.
 
 A site's studies share one token bucket. The waiting study that has sent the fewest bytes is next, so the studies get
 equal shares, and a small one never queues behind a large one's rows.
 """
 
 import asyncio
-import collections
 import heapq
 import itertools
 import math
@@ -20,6 +19,7 @@ import sys
 from swarmledger import tuning
 from swarmledger.ledger.members import MemberSet
 from swarmledger.transfer.bandwidth import BandwidthEstimator
+from swarmledger.transfer.delivery import DeliveryMeter
 from swarmledger.transport.links import Links
 from swarmledger.transport.network import Payload
 from swarmledger.transport.rpc import BulkReply
@@ -34,10 +34,8 @@ _MAX_LAG_SECONDS = 1.5 * tuning.QUEUE_SECONDS
 _LAG_HALF_LIFE_SECONDS = 0.25
 # A study that was idle sends this much before the others, so that a small model's round hardly waits for a large one's.
 _MAX_CREDIT_BYTES = 4 * tuning.MIB
-# For each sample without a queue. The lowest pacing gain more than undoes the last increase.
-_CAPACITY_GROWTH = 1.5
-# Heartbeats and delayed acknowledgments are no queue.
-_MAX_CONTROL_BACKLOG_BYTES = 4 * tuning.KIB
+# In link capacities. A link that is full at its estimate sends less, and so needs no pings that confirm the delivery.
+_MIN_MEASURED_GAIN = 1.1
 
 
 def compute_rank(position: int, members: MemberSet) -> int:
@@ -103,12 +101,8 @@ class TokenBucket:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = 0.0
         self._reply_bytes = 0
-        self._raised_capacity = 0.0
-        """Replaces a lower estimate until the bucket has been idle for `_BACKLOG_SECONDS`."""
-        self._unqueued_since = math.inf
-        """Since this time the bucket has limited the replies, and no bytes have queued in the path."""
-        self._recent_charges = collections.deque[tuple[float, int]]()
-        """The time and the bytes of the replies that may be unacknowledged without a queue."""
+        self._delivery_meter = DeliveryMeter()
+        """Its rate replaces a lower estimate until the bucket has been idle for `_BACKLOG_SECONDS`."""
         self._lag_seconds = self._lag_sampled_at = 0.0
 
     def is_used_by_other(self, pacer: Pacer) -> bool:
@@ -119,23 +113,17 @@ class TokenBucket:
         self._pacers[pacer] = None
         pacer.sent_byte_count = max(pacer.sent_byte_count, self._byte_count - _MAX_CREDIT_BYTES)
         if self._timer is None:
-            if (now := self._loop.time()) > self._free_at + tuning.QUEUE_SECONDS:
-                self._unqueued_since = math.inf
-            if now > self._free_at + _BACKLOG_SECONDS:
-                self._raised_capacity = 0.0
+            if self._loop.time() > self._free_at + _BACKLOG_SECONDS:
+                self._delivery_meter = DeliveryMeter()
             self._release_waiters()
 
     def correct_budget(self, byte_count: int) -> None:
         """Charge `byte_count` more bytes. A refund advances the timer, so that a high estimate leaves no idle time."""
         if self._rate:
-            self._charge_budget(byte_count, self._loop.time())
+            self._free_at += byte_count / self._rate
         if self._timer is not None and self._free_at - self._lag_seconds < self._timer_at - tuning.QUEUE_SECONDS / 2:
             self._timer.cancel()
             self._release_waiters()
-
-    def _charge_budget(self, byte_count: int, now: float) -> None:
-        self._free_at += byte_count / self._rate
-        self._recent_charges.append((now, byte_count))
 
     def _compute_rate(self, now: float) -> float:
         """A reply is queued whole, so one reply beside the path's bytes is no sign of congestion."""
@@ -146,8 +134,8 @@ class TokenBucket:
         round_trip_seconds = max((pacer.links.round_trip_seconds for pacer in pacers), default=0.0)
         links = [link for pacer in pacers for link in pacer.links.by_key.values() if link.is_live]
         backlog_bytes = sum(link.connection.count_unacknowledged_bytes() for link in links)
-        self._raise_capacity(backlog_bytes if links else math.inf, round_trip_seconds, now)
-        capacity = max(statistics.median_high(capacities or [self._capacity]), self._raised_capacity)
+        capacity = max(statistics.median_high(capacities or [self._capacity]), self._delivery_meter.peak_rate)
+        self._delivery_meter.sample_links(links, round_trip_seconds, _MIN_MEASURED_GAIN * capacity)
         if 0 < self._capacity < capacity and now < self._free_at:
             # At a far too low estimate, the last reply's remaining time can be hours.
             self._free_at = now + (self._free_at - now) * self._capacity / capacity
@@ -156,19 +144,6 @@ class TokenBucket:
         path_bytes = capacity * (round_trip_seconds + queue_seconds) + self._reply_bytes
         min_gain, max_gain = tuning.PACING_GAIN_RANGE
         return capacity * min(max(path_bytes / max(backlog_bytes, 1), min_gain), max_gain)
-
-    def _raise_capacity(self, backlog_bytes: float, round_trip_seconds: float, now: float) -> None:
-        """At a correct estimate, the highest pacing gain builds a queue of over `QUEUE_SECONDS` within a sample."""
-        charges = self._recent_charges
-        while charges and charges[0][0] < now - round_trip_seconds - tuning.QUEUE_SECONDS:
-            charges.popleft()
-        if backlog_bytes > sum(byte_count for _, byte_count in charges) + _MAX_CONTROL_BACKLOG_BYTES:
-            self._unqueued_since = math.inf
-        elif now >= self._unqueued_since + tuning.RATE_SAMPLE_SECONDS + round_trip_seconds:
-            self._raised_capacity, self._unqueued_since = _CAPACITY_GROWTH * self._capacity, now
-        else:
-            # One late timer also finds the queue empty, so the sample starts only now.
-            self._unqueued_since = min(self._unqueued_since, now)
 
     def _find_next_pacer(self) -> Pacer | None:
         waiting = (pacer for pacer in self._pacers if pacer.waiters)
@@ -198,7 +173,7 @@ class TokenBucket:
                 self._byte_count = max(self._byte_count, pacer.sent_byte_count)
                 pacer.sent_byte_count, pacer.used_at = pacer.sent_byte_count + byte_count, now
                 self._reply_bytes = byte_count
-                self._charge_budget(byte_count, now)
+                self._free_at += byte_count / self._rate
         if pacer is not None:
             self._timer_at = min(self._free_at - self._lag_seconds, now + tuning.RATE_SAMPLE_SECONDS / 2)
             self._timer = self._loop.call_at(self._timer_at, self._release_waiters)

@@ -49,6 +49,7 @@ class BaseConnection(abc.ABC):
         self.is_loopback = origin.is_loopback
         self.descriptor = descriptor
         self.is_closed = False
+        self.sent_byte_count = 0
         self.error: Exception | None = None
         self._traffic = origin.traffic
         self._loop = asyncio.get_running_loop()
@@ -83,7 +84,9 @@ class BaseConnection(abc.ABC):
         if self.is_closed:
             return
         prefix = LENGTHS.pack(len(header), len(payload)) + header
-        self._traffic.bytes_sent += len(prefix) + len(payload)
+        byte_count = len(prefix) + len(payload)
+        self._traffic.bytes_sent += byte_count
+        self.sent_byte_count += byte_count
         buffers = payload.buffers if isinstance(payload, BufferList) else (payload,)
         self._queue_frame(prefix, buffers if payload else ())
         # One frame may wait behind the one that is being sent. More means that the other end does not read.

@@ -80,6 +80,16 @@ class Link:
     pinged_at: float = 0.0
     round_trips: collections.deque[float] = dataclasses.field(default_factory=lambda: collections.deque(maxlen=8))
     bulk_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
+    delivery_callback: tuple[float, Callable[[], None]] | None = None
+    """The `sent_at` of the last ping of `request_delivery_confirmation`, and its `on_delivery`."""
+
+    def request_delivery_confirmation(self, now: float, on_delivery: Callable[[], None]) -> None:
+        """Call `on_delivery` once the other peer has read all frames so far, unless a later request replaces this one.
+
+        The ping has a payload, so that it overtakes no frame. Its reply is no sample of the round trip.
+        """
+        self.delivery_callback = now, on_delivery
+        self.connection.send_frame(encode_frame(Ping(now)), bytes(1))
 
     def update_frame_limit(self) -> None:
         """The reply to a call may be large, whatever the key's rights."""
@@ -305,6 +315,9 @@ class Links:
             elif frame.sent_at == link.pinged_at and link.is_authorized:
                 link.round_trips.append(self._get_time() - frame.sent_at)
                 self._sampled_version = None
+            elif link.delivery_callback and frame.sent_at == link.delivery_callback[0]:
+                (_, on_delivery), link.delivery_callback = link.delivery_callback, None
+                on_delivery()
         except DECODE_ERRORS:
             self.close_link(link)
 

@@ -64,6 +64,8 @@ class Connection(Protocol):
     is_outbound: bool
     is_loopback: bool
     max_frame_bytes: int
+    sent_byte_count: int
+    """The bytes of all frames that `send_frame` has queued."""
     error: Exception | None
     """Why the connection closed, if that is known."""
 
