@@ -47,6 +47,7 @@ def measure_link(refusal_times=(), outage=(0.0, 0.0), slow_keys=(), needed_at=ma
         for keys in (KEYS, retry_keys or KEYS, retry_keys or KEYS):
             if probe.is_pending:
                 await probe.measure_link(keys, 30.0, lambda: loop.time() - started_at >= needed_at)
+                assert not probe.is_pending or loop.time() - started_at < needed_at
         heartbeats.cancel()
         assert not probe.is_pending
 
