@@ -17,6 +17,8 @@
 
 **Rejected.** Without any increase, a link that was congested during its probe stays throttled for a whole upload. A rate from TCP's acknowledgments would still grow by a quarter in each sample behind a proxy.
 
+**Wrong guess.** The suspicion came from failures of `tests/faults/test_busy_links.py` on overloaded cores, but 0.5.0 fails it too: 1 of 6 runs, against 1 of 9 with this fix. In the three failures with logs, the members had marked the round's leader as too slow to catch up. They report such a leader as delayed, whatever its heartbeats, and it resigns after two failure timeouts. That is unchanged.
+
 **Cost.** At most one ping per busy link and sample of 0.15 s. From a thousandth of the rate, the upload above takes 10.5 to 12.0 s instead of 11.4 to 12.5 s. With timers up to 0.05 s late it takes 15.2 to 18.6 s instead of 11.6 to 13.1 s, because a sender that misses its pace proves no higher rate. If every timer is up to 0.1 or 0.2 s late, it takes 50 or 84 s with a round trip of 80 ms.
 
-**Tests.** The last two of `tests/peer/test_pacer.py`, and the last of `tests/transport/test_replacement.py`.
+**Tests.** The last two of `tests/peer/test_pacer.py`, and the last two of `tests/transport/test_replacement.py`.

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import os
 import random
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 import uvloop
 
 from harness.polling import poll_until
+from swarmledger.transfer.pacer import Pacer
 from swarmledger.transport.dialer import Dialer
 from swarmledger.transport.frames import Packet, PacketKind, encode_frame
 from swarmledger.transport.links import Links
@@ -167,5 +169,17 @@ def test_delivery_is_confirmed_after_the_queued_payloads(run_pair, monkeypatch, 
         assert confirmed_sizes == [12 * len(PAYLOAD)]
         assert link.connection.sent_byte_count > 12 * len(PAYLOAD)
         assert max(link.round_trips, default=0) < TIMEOUT_SECONDS
+
+    run_pair(check_connection)
+
+
+def test_confirmed_delivery_raises_a_pace_that_would_take_hours(run_pair):
+    async def check_connection(client, server):
+        server.connections[0].is_loopback = False
+        pacer = Pacer(SimpleNamespace(capacity=125), server.links)
+        for index in range(20):
+            await pacer.acquire_send_budget(index, len(PAYLOAD))
+            await client.fetch_payload(server)
+        assert client.closed_count == 0
 
     run_pair(check_connection)
