@@ -1,8 +1,15 @@
 """Every member deletes a retracted model, also through restarts and in a finished study."""
 
+import hashlib
+import signal
+import threading
+import time
+
 import pytest
+import safetensors.numpy
 
 from swarmledger import Client
+from swarmledger.client.http import ApiConnection
 from tests.consortium.test_isolation import SHORT_IDLE_COMMAND, wait_for_suspension
 from tests.faults.test_published_models import assert_weights, publish_weights
 from tests.support.cluster import compute_update, create_weights, run_json_command, wait_until
@@ -66,3 +73,39 @@ def test_finished_study_deletes_the_model_before_its_suspension(tmp_path):
         wait_until(lambda: not paths[2].exists(), "the deletion in the start's check")
     finally:
         consortium.close()
+
+
+def put_model(peer, name, content):
+    """Unlike `model publish`, return as soon as the log names the model."""
+    connection, headers = ApiConnection.from_site(peer.path), {"Content-Length": str(len(content))}
+    path = f"/v1/models/{name}?model_hash={hashlib.sha256(content).hexdigest()}"
+    with connection.open_response("PUT", path, headers, iter([content]), 60) as response:
+        connection.read_json(response)
+
+
+def test_publication_counts_no_copy_of_a_member_that_lacks_the_retraction(create_cluster, tmp_path):
+    cluster = create_cluster(4)
+    cluster.wait_for_all_voters()
+    content = publish_model(cluster, tmp_path)[0].read_bytes()
+    leader_name = wait_until(lambda: cluster[0].get_status()["leader"])
+    paused_peer = next(peer for peer in cluster[1:] if peer.name != leader_name)
+    wait_until(lambda: cluster[0].request("GET", "/v1/models/baseline/copies")["copy_count"] == 4)
+    paused_peer.process.send_signal(signal.SIGSTOP)
+    cluster[0].request("DELETE", "/v1/models/baseline")
+    put_model(cluster[0], "renamed", content)
+    for _ in range(10):
+        assert cluster[0].request("GET", "/v1/models/renamed/copies")["copy_count"] == 3
+        time.sleep(0.05)
+
+
+def test_retraction_deletes_no_concurrent_upload_of_the_same_file(create_cluster):
+    cluster = create_cluster(3)
+    cluster.wait_for_all_voters()
+    for index in range(30):
+        weights = compute_update(create_weights(), "local", index)
+        put_model(cluster[0], f"old-{index}", content := safetensors.numpy.save(weights))
+        thread = threading.Timer(index / 2000, cluster[0].request, ("DELETE", f"/v1/models/old-{index}"))
+        thread.start()
+        put_model(cluster[1], f"new-{index}", content)
+        thread.join()
+        assert_weights(Client(cluster[2].path), weights, f"new-{index}")

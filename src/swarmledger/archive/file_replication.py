@@ -8,12 +8,14 @@ Published models are downloaded one at a time, and only into disk space that the
 """
 
 import asyncio
+import contextlib
 import functools
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 from swarmledger.archive.file_download import FileDownloader
 from swarmledger.archive.file_store import BATCH_SIZE, CHUNK_BYTES, FileStore
+from swarmledger.ledger.entry import Position
 from swarmledger.ledger.governance import Proposal
 from swarmledger.ledger.history import History
 from swarmledger.ledger.shared_files import FileId, FileIndex, list_settings_files
@@ -63,12 +65,22 @@ class FileReplication:
         self._pruning_job = context.create_job()
         self._removal_job = context.create_job()
         self._removed_ids: set[FileId] = set()
-        """A retraction removes its file only once, because the upload precedes the command that restores a model."""
+        """A retraction removes its file only once, because a publication's command can commit after a timeout."""
+        self._pinned_ids: list[FileId] = []
 
     @property
     def is_removal_due(self) -> bool:
         """Whether the disk may still have a retracted model."""
-        return not self.index.retracted_ids <= self._removed_ids
+        return bool(self._list_removable_ids())
+
+    @contextlib.contextmanager
+    def pin_file(self, file_id: FileId) -> Iterator[None]:
+        """Keep a retraction from removing the file between its upload and the command that names it."""
+        self._pinned_ids.append(file_id)
+        try:
+            yield
+        finally:
+            self._pinned_ids.remove(file_id)
 
     def advance(self, proposals: Mapping[bytes, Proposal], *, is_current: bool) -> None:
         """Call this in every step."""
@@ -110,10 +122,18 @@ class FileReplication:
         observations, prefix = self._get_online().items(), file_id.prefix
         return [key for key, seen in observations if key != self._key and prefix in seen.status.file_prefixes]
 
-    def count_copies(self, file_id: FileId) -> int:
-        """Count the members' copies. With several groups, only the leader hears every member."""
-        keys = self.list_holders(file_id) + [self._key] * (file_id in self.store.manifests)
+    def count_copies(self, file_id: FileId, min_position: Position = (0, 0)) -> int:
+        """Count the members' copies. With several groups, only the leader hears every member.
+
+        A member before `min_position` does not count, because it may still apply an earlier retraction of the file.
+        """
+        online = self._get_online()
+        keys = [key for key in self.list_holders(file_id) if online[key].status.voter.position >= min_position]
+        keys += [self._key] * (file_id in self.store.manifests)
         return sum(key in self._history.state.members for key in keys)
+
+    def count_current_copies(self, file_id: FileId) -> int:
+        return self.count_copies(file_id, self._history.state.position)
 
     def lacks_settings_file(self) -> bool:
         return any(item not in self.store.manifests for item in list_settings_files(self._history.state.settings))
@@ -198,9 +218,15 @@ class FileReplication:
                 context.tasks.on_transient_error(error)
                 await asyncio.sleep(context.get_timeout_seconds())
 
+    def _list_removable_ids(self) -> set[FileId]:
+        return self.index.retracted_ids.difference(self._removed_ids, self._pinned_ids)
+
     async def _remove_retracted_files(self) -> None:
-        file_ids = self.index.retracted_ids - self._removed_ids
-        await self.store.remove_files(file_ids)
+        file_ids = self._list_removable_ids()
+        if not file_ids.isdisjoint(self.store.manifests):
+            # A peer that lags may be about to apply a new publication, for which release 0.5.0 has counted this copy.
+            await asyncio.sleep(self._context.get_timeout_seconds())
+        file_ids = await self.store.remove_files(lambda: file_ids & self._list_removable_ids())
         self._removed_ids |= file_ids & self.index.retracted_ids
 
     async def _prune_files(self) -> None:

@@ -8,7 +8,7 @@ import contextlib
 import functools
 import hashlib
 import logging
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 
 from swarmledger.errors import RequestError, TransientError
 from swarmledger.ledger.shared_files import FileId
@@ -68,7 +68,9 @@ class FileStore:
         """Hold the file if an intact copy is on the disk. An operator may have put it there."""
         name = get_file_name(file_id)
         try:
-            file = await self._run_blocking(lambda: self.disk.open_file(name))
+            # A file that is opened during its removal would count as held.
+            async with self._lock:
+                file = await self._run_blocking(lambda: self.disk.open_file(name))
             if await self._run_blocking(file.get_size) != file_id.byte_count:
                 return
             actual_id, manifest = await self.scan_file(file)
@@ -162,17 +164,19 @@ class FileStore:
             for name in sorted(expired_names):
                 await self._run_blocking(functools.partial(self.disk.remove_file, name))
 
-    async def remove_files(self, file_ids: Collection[FileId]) -> None:
-        """Also remove their partial downloads."""
-        names = [name for item in sorted(file_ids) for name in (get_file_name(item), get_partial_name(item))]
+    async def remove_files(self, select_ids: Callable[[], set[FileId]]) -> set[FileId]:
+        """Remove and return the files that `select_ids` names under the lock. Also remove their partial downloads."""
 
         def remove_stored_files() -> None:
-            for name in names:
-                self.disk.remove_file(name)
+            for item in sorted(file_ids):
+                self.disk.remove_file(get_file_name(item))
+                self.disk.remove_file(get_partial_name(item))
 
         async with self._lock:
+            file_ids = select_ids()
             self.manifests = {item: manifest for item, manifest in self.manifests.items() if item not in file_ids}
             await self._run_blocking(remove_stored_files)
+        return file_ids
 
     def _add_file(self, file_id: FileId, manifest: bytes) -> None:
         self.manifests[file_id] = manifest

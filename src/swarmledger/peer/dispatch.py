@@ -42,7 +42,7 @@ class RequestDispatcher:
                     raise RpcError("this peer runs no consortium")
                 return await serve_consortium(source, request)
             case FileCopiesRequest():
-                return self.data.files.count_copies(request.file_id)
+                return self.data.files.count_current_copies(request.file_id)
             case ModelCopiesRequest():
                 return await self.copy_survey.serve_copies(request)
             case ModelSurveyRequest():

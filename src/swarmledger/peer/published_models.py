@@ -30,8 +30,9 @@ async def publish_model(peer: Peer, name: str, file_id: FileId, blocks: AsyncIte
     await _check_request(peer, operation)
     if file_id not in files.store.manifests and (missing_bytes := await files.count_missing_bytes(file_id)):
         raise RequestError("disk_full", f"the model and the rounds need another {format_bytes(missing_bytes)} of disk")
-    await files.store.store_upload(file_id, _check_header(peer.layout.header, blocks))
-    return await submit_model_operation(peer, operation)
+    with files.pin_file(file_id):
+        await files.store.store_upload(file_id, _check_header(peer.layout.header, blocks))
+        return await submit_model_operation(peer, operation)
 
 
 async def submit_model_operation(peer: Peer, operation: ModelOperation) -> PublishedModel:
