@@ -39,3 +39,15 @@ def test_damaged_genesis_blocks_no_plain_study(create_consortium):
     (first[0].path / "genesis.json").write_bytes(b"")
     consortium.start(consortium[:1])
     consortium.create_study("second")[0].wait_for_state("ready")
+
+
+def test_late_switch_is_refused_once_the_other_study_has_unset_min_first_updates(create_consortium):
+    consortium = create_consortium(4)
+    first, second = (consortium.create_study(name, min_first_updates=4, min_updates=3) for name in ("first", "second"))
+    for peer in first[:3]:
+        run_command("study", "set", peer.path, "min_first_updates=")
+    wait_until(lambda: first[0].get_status()["min_updates"] == 3, "the setting")
+    assert "the same initial model" in get_error("study", "set", second[0].path, "secure_aggregation=true")
+    first.start_trainers(first[:3])
+    wait_until(lambda: first[0].get_status()["last_merged_round"], "the first merge")
+    assert "the same initial model" in get_error("study", "set", second[0].path, "secure_aggregation=true")

@@ -11,7 +11,7 @@ import contextlib
 import functools
 import logging
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 import msgspec
 from aiohttp import web
@@ -38,6 +38,7 @@ from swarmledger.files import encode_json, sync_directory, write_file
 from swarmledger.ledger.commands.studies import iterate_studies
 from swarmledger.ledger.commands.study_records import RecordFinish, StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.history import History
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_own_records
 from swarmledger.peer.view import create_view, get_peer_state
@@ -74,10 +75,19 @@ class StudySummary(msgspec.Struct):
 
 
 class StudyRunner:
-    def __init__(self, site: Site, host: PeerHost, root: Peer, budget: SiteBudget, usage: StudyUsage) -> None:
+    def __init__(
+        self,
+        site: Site,
+        host: PeerHost,
+        root: Peer,
+        budget: SiteBudget,
+        usage: StudyUsage,
+        find_history: Callable[[str], History | None],
+    ) -> None:
         """This reads the study's files, and opens its endpoint until `stop`."""
         self.site, self.name = site, site.path.name
         self.peer: Peer | None = None
+        self._find_history = find_history
         self._host, self._root, self._budget, self._usage = host, root, budget, usage
         self._summary = _read_suspension(site) or StudySummary(None, "proposed")
         self._is_suspended = self._summary.study_id is not None
@@ -275,7 +285,9 @@ class StudyRunner:
         await self._copy_initial_model(disk)
         async with host.run_peer(site, is_restored=is_restored, disk=disk, seeds=self._list_seeds()) as hosted:
             peer = hosted.peer
-            peer.check_secure_switch = functools.partial(check_late_secure_aggregation, site, peer.history)
+            peer.check_secure_switch = functools.partial(
+                check_late_secure_aggregation, site, peer.history, self._find_history
+            )
             reconciler = MemberReconciler(root, peer, self.find_study)
             if is_restored:
                 await asyncio.to_thread(self._remove_file, RESTORED_NAME)

@@ -37,6 +37,7 @@ from swarmledger.files import TEMPORARY_NAME_PATTERN
 from swarmledger.ledger.commands.studies import compute_deletion_id, find_proposal, iterate_studies
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_left_study
@@ -185,6 +186,10 @@ class StudySupervisor:
         names = [name for name, runner in self.runners.items() if runner.get_summary().state in ("finished", "removed")]
         return omit_final_notes(self.find_study_warnings(names))
 
+    def _find_history(self, name: str) -> History | None:
+        runner = self.runners.get(name)
+        return runner.peer.history if runner and runner.peer else None
+
     async def _read_first_sum(self, path: Path) -> FirstSum:
         runner = self.runners.get(path.name)
         return await (runner.read_first_sum() if runner else asyncio.to_thread(read_first_sum, path))
@@ -320,7 +325,7 @@ class StudySupervisor:
                 return
             await self._stop_study(name)
         site, usage = await asyncio.to_thread(self._open_study, name)
-        self.runners[name] = StudyRunner(site, self._host, self.root, self._budget, usage)
+        self.runners[name] = StudyRunner(site, self._host, self.root, self._budget, usage, self._find_history)
         self._budget.usages[name] = usage
 
     def _open_study(self, name: str) -> tuple[Site, StudyUsage]:

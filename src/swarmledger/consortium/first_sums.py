@@ -6,7 +6,7 @@ of a sweep are founded together. A later study must invite exactly the sites of 
 """
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -104,16 +104,18 @@ def check_first_sums(
         )
 
 
-def check_late_secure_aggregation(site: Site, history: History) -> None:
+def check_late_secure_aggregation(site: Site, history: History, find_history: Callable[[str], History | None]) -> None:
     """Refuse to turn secure aggregation on for a first sum whose sites no proposal has compared with the others.
 
-    `site` is the study's directory.
+    `site` is the study's directory. `find_history` returns the ledger of the site's running study with a name.
     """
     genesis = history.genesis
     if history.state.model_hash != genesis.model_hash:
         return
     for path in list_related_paths(Site(site.root_path), [genesis]):
-        if not (_waits_for_founders(genesis, history.state) and _has_same_first_sum(path, genesis)):
+        if not (
+            _waits_for_founders(genesis, history.state) and _has_same_first_sum(path, find_history(path.name), genesis)
+        ):
             raise RequestError(
                 "invalid_proposal",
                 f"the study {path.name!r} has the same initial model, and the difference of two first sums could "
@@ -127,16 +129,15 @@ def _waits_for_founders(genesis: Genesis, state: StudyState) -> bool:
     return all(count == len(genesis.founders) for count in counts)
 
 
-def _has_same_first_sum(path: Path, genesis: Genesis) -> bool:
-    """Return whether the study in `path` is bound to the founders of `genesis`.
+def _has_same_first_sum(path: Path, history: History | None, genesis: Genesis) -> bool:
+    """Return whether the study in `path`, whose ledger is `history`, is bound to the founders of `genesis`.
 
     The later of two proposals was compared with the earlier one only if either was secure. A study.toml can set
-    `min_first_updates` without that.
+    `min_first_updates` without that, and a majority can unset it.
     """
-    other = _read_template(path)
-    has_same_founders = {item.key for item in other.founders} == {item.key for item in genesis.founders}
-    is_fixed = has_genesis(path) and other.settings.min_first_updates is not None
-    return other.settings.secure_aggregation or (is_fixed and has_same_founders)
+    keys = describe_first_sum(history, history.state).keys if history is not None else None
+    founder_keys = frozenset(item.key for item in genesis.founders)
+    return _read_template(path).settings.secure_aggregation or keys == founder_keys
 
 
 def _read_template(path: Path) -> Genesis:
