@@ -47,8 +47,8 @@ class Ledgers:
         history = self.study.history
         return MembershipPlan(self.consortium.history, history, PendingProposals(history), proposal)
 
-    def list_changes(self, online_keys=()):
-        return self.create_plan().list_changes(0, online_keys)
+    def list_changes(self, online_keys=(), upgraded_keys=(RENAMED.key,)):
+        return self.create_plan().list_changes(0, online_keys, upgraded_keys)
 
     def apply_changes(self):
         while changes := self.list_changes():
@@ -149,3 +149,4 @@ def test_admission_by_an_earlier_release_is_approved_only_if_the_linked_one_cann
     assert ledgers.list_changes() == [AddMember(RENAMED, SITES[4].key)]
     ledgers.approve_change(AddMember(RENAMED), [1])
     assert ledgers.list_changes() == [AddMember(RENAMED)]
+    assert ledgers.list_changes(upgraded_keys=()) == [AddMember(RENAMED, SITES[4].key)]

@@ -30,8 +30,14 @@ async def confirm_admission_states(root: Peer, proposal: StudyProposal, is_expec
     root.runtime.random.shuffle(keys)
     keys.sort(key=lambda key: key not in root.replica.detector.online)
     for key in keys[:_MAX_REQUEST_COUNT]:
-        with contextlib.suppress(RpcError, TimeoutError):
-            async with asyncio.timeout(root.replica.detector.timeout_seconds):
-                if is_expected((await root.rpc.call(key, AdmissionRequest(proposal.proposal_id), bytes))[0]):
-                    return True
+        if (states := await fetch_admission_states(root, proposal, key)) is not None and is_expected(states):
+            return True
     return False
+
+
+async def fetch_admission_states(root: Peer, proposal: StudyProposal, key: Key) -> bytes | None:
+    """Return None if `key` is offline or runs release 0.5.0."""
+    with contextlib.suppress(RpcError, TimeoutError):
+        async with asyncio.timeout(root.replica.detector.timeout_seconds):
+            return (await root.rpc.call(key, AdmissionRequest(proposal.proposal_id), bytes))[0]
+    return None

@@ -58,14 +58,18 @@ class MembershipPlan:
         }
         self._blocked_keys = self._find_blocked_keys()
 
-    def list_changes(self, study_index: int, online_keys: Container[Key]) -> list[MembershipChange]:
-        """`online_keys` are the consortium's members that this site hears."""
+    def list_changes(
+        self, study_index: int, online_keys: Container[Key], upgraded_keys: Container[Key] = ()
+    ) -> list[MembershipChange]:
+        """`online_keys` are the consortium's members that this site hears. `upgraded_keys` do not run release 0.5.0."""
         changes: dict[Key, MembershipChange] = dict(self._removals)
         for consent in self._proposal.consents[self._proposal.founder_count :]:
             if not consent.has_left and self._may_join(consent.key):
                 change = self._plan_admission(consent.create_member(study_index))
                 if isinstance(change, AddMember):
-                    changes[consent.key] = change
+                    # Only a later release adds up the site's two privacy accounts (`peer/privacy.py`).
+                    is_unlinked = consent.key in upgraded_keys and self.is_admission_split(change)
+                    changes[consent.key] = AddMember(change.member) if is_unlinked else change
                 elif change.key in self._blocked_keys or (consent.key in online_keys and self._is_split(change)):
                     changes[change.key] = change
         return [change for change in changes.values() if not self._is_overruled(change)]
@@ -78,6 +82,11 @@ class MembershipPlan:
         return replaced_key is None or (
             replaced_key in self._blocked_keys and not self._is_overruled(self._removals[replaced_key])
         )
+
+    def is_admission_split(self, change: AddMember) -> bool:
+        """Return whether `change` continues a privacy account, and release 0.5.0 keeps it from getting a majority."""
+        continues_account = bool(change.site_id) and not self._list_same_id_keys(change.member.key)
+        return continues_account and self._has_blocking_approvals(AddMember(change.member))
 
     def is_excluded(self, key: Key) -> bool:
         """Return whether the study has removed the site of `key` under another key, and has not approved `key`."""
@@ -152,9 +161,6 @@ class MembershipPlan:
         if accounts and find_account(accounts, member.key) is None:
             site_keys = find_site_keys(self._consortium, member.key)
         account_keys = [key for account in accounts for key in account.keys if key in site_keys]
-        if account_keys and self._has_blocking_approvals(AddMember(member)):
-            # Release 0.5.0 approves that admission. The site's peer then adds up both accounts (`peer/privacy.py`).
-            account_keys = []
         return AddMember(member, next(iter(same_id_keys + account_keys), b""))
 
     def _has_blocking_approvals(self, change: Change) -> bool:

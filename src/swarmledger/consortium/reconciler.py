@@ -9,7 +9,7 @@ import functools
 from collections.abc import Callable
 from typing import NamedTuple
 
-from swarmledger.consortium.admissions import confirm_admission_states
+from swarmledger.consortium.admissions import confirm_admission_states, fetch_admission_states
 from swarmledger.consortium.consent import submit_operation
 from swarmledger.consortium.membership import MembershipPlan, is_automatic_removal, list_removed_members
 from swarmledger.errors import RequestError
@@ -67,6 +67,9 @@ class MemberReconciler(ConsortiumView):
         """The study's open round when this peer learned of each removal from the consortium, or 0 before its start."""
         self._passed_acceptance_times: dict[Key, float] = {}
         self._is_exclusion_confirmed = False
+        self._upgraded_keys: set[Key] = set()
+        self._outdated_names: list[str] = []
+        """The joiners that would get a second privacy account, and are not known to add up both."""
         peer.consortium = self
 
     def has_removed(self, key: Key) -> bool:
@@ -125,11 +128,13 @@ class MemberReconciler(ConsortiumView):
             )
 
         def needs_poll() -> bool:
-            return not peer.replica.idleness.is_sleeping or get_version() != handled_version
+            return (
+                not peer.replica.idleness.is_sleeping or get_version() != handled_version or bool(self._outdated_names)
+            )
 
         peer.tasks.start_task(self._detect_exclusion())
         while True:
-            if (version := get_version()) != handled_version:
+            if (version := get_version()) != handled_version or self._outdated_names:
                 removed = self._record_removals()
                 if peer.history.state.is_finished and removed != disconnected_members:
                     disconnected_members = removed
@@ -162,6 +167,11 @@ class MemberReconciler(ConsortiumView):
     def describe_delay(self) -> str | None:
         """Return why the study's members differ from the consortium's, unless the open round will resolve that."""
         state = self._peer.history.state
+        if self._outdated_names:
+            return (
+                f"the admission of {format_list(self._outdated_names)} waits until that site is online with a release "
+                "after 0.5.0, or a majority of the members runs one; it could otherwise spend its privacy budget twice"
+            )
         if state.needs_first_updates and state.is_training and len(state.members) < state.min_updates:
             return (
                 f"the first merge needs all {state.min_updates} founders, and one has left; its new key can approve "
@@ -197,6 +207,8 @@ class MemberReconciler(ConsortiumView):
         if (found := self._find_study()) is None:
             return
         proposal, index = found
+        if peer.history.state.settings.privacy is not None:
+            await self._check_joiner_releases(proposal)
         if (state := peer.history.state).is_finished:
             if not proposal.studies[index].final_keys and proposal.find_consent(root.key):
                 await submit_operation(root, RecordFinish(state.study_id, state.members.keys), self._is_finish_recorded)
@@ -211,6 +223,21 @@ class MemberReconciler(ConsortiumView):
             if errors := self._plan_command(peer.history.state).errors:
                 raise errors[0]
 
+    async def _check_joiner_releases(self, proposal: StudyProposal) -> None:
+        root, peer, outdated_names = self._root, self._peer, []
+        plan, changes = (
+            MembershipPlan(root.history, peer.history, peer.pending, proposal),
+            self._plan_changes(peer.pending),
+        )
+        for member in [
+            item.member for item in changes if isinstance(item, AddMember) and plan.is_admission_split(item)
+        ]:
+            if await fetch_admission_states(root, proposal, member.key) is None:
+                outdated_names.append(member.name)
+            else:
+                self._upgraded_keys.add(member.key)
+        self._outdated_names = outdated_names
+
     def _is_finish_recorded(self) -> bool:
         found = self._find_study()
         return found is None or bool(found[0].studies[found[1]].final_keys)
@@ -222,7 +249,7 @@ class MemberReconciler(ConsortiumView):
             return []
         is_member = root.key in root.history.state.members
         plan = MembershipPlan(root.history, peer.history, pending, found[0])
-        changes = plan.list_changes(found[1], root.replica.detector.online if is_member else ())
+        changes = plan.list_changes(found[1], root.replica.detector.online if is_member else (), self._upgraded_keys)
         if is_member:
             return changes
         own_removals = [item for item in changes if isinstance(item, RemoveMember) and item.key == peer.key]
