@@ -3,7 +3,7 @@
 The Trainer's next validation would otherwise include those outputs, some of which are of the local weights.
 """
 
-import copy
+import operator
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -15,6 +15,7 @@ from typing import Any
 import torch
 
 from swarmledger.torch.overrides import override_attribute
+from swarmledger.torch.state import are_identical
 
 _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _CONTAINER_TYPES = (list, deque, set, dict)
@@ -30,40 +31,50 @@ class _Snapshot:
 
     def __init__(self, value: Any, depth: int = 0) -> None:
         self.value = value
-        self._content: Any = copy.copy(value) if isinstance(value, _CONTAINER_TYPES) else None
-        if _is_accumulator(value):
-            self._content = value.clone()
+        self._content: Any = value.clone() if _is_accumulator(value) else _list_content(value)
         self._children = [_Snapshot(item, depth + 1) for item in _list_children(value, depth)]
 
     def restore_content(self) -> None:
+        """Write only what differs, because an expanded tensor or an immutable container refuses any write."""
         for child in self._children:
             child.restore_content()
-        if _is_accumulator(self.value):
-            with torch.inference_mode(self.value.is_inference()):
-                self.value.copy_(self._content)
-        elif self._content is not None:
-            self.value.clear()
-            (self.value.update if isinstance(self.value, set | dict) else self.value.extend)(self._content)
+        value, content = self.value, self._content
+        if _is_accumulator(value):
+            if not are_identical(value, content):
+                with torch.inference_mode(value.is_inference()):
+                    value.copy_(content)
+        elif len(items := _list_content(value)) != len(content) or any(map(operator.is_not, items, content)):
+            value.clear()
+            if isinstance(value, dict):
+                value.update(dict(zip(content[::2], content[1::2], strict=True)))
+            else:
+                (value.update if isinstance(value, set) else value.extend)(content)
 
 
 @contextmanager
 def restore_validation_state(module: Any) -> Iterator[None]:
-    """Restore the containers, numbers and tensors that the block's calls of `validation_step` change in `module`.
+    """Restore each attribute that the block's calls of `validation_step` change, so that a cache still fits its key.
 
-    Other attributes keep what the block writes, such as a history of scores. The callback's guard covers the buffers.
+    Other attributes keep what the block writes, such as a history of scores. The guard covers the `state_dict`.
     """
     validation_step = module.validation_step
-    snapshots, changed_names = _take_snapshots(module), set[str]()
+    snapshots = {name: _Snapshot(value) for name, value in _get_attributes(module).items()}
+    changed_names: set[str] = set()
+
+    def describe_versions() -> dict[str, object]:
+        """An attribute that has changed once is not read again, because it may grow with each batch."""
+        attributes = _get_attributes(module)
+        return {name: _describe_version(attributes[name]) for name in attributes.keys() - changed_names}
 
     @wraps(validation_step)
     def watch_step(instance: Any, *arguments: Any, **options: Any) -> Any:
         if instance is not module:
             # A copy of the module has copied this method.
             return type(instance).validation_step(instance, *arguments, **options)
-        # An attribute that has changed once is not read again, because it may grow with each batch.
-        versions = {name: _describe_version(vars(instance).get(name)) for name in snapshots.keys() - changed_names}
+        old_versions = describe_versions()
         result = validation_step(*arguments, **options)
-        changed_names.update(name for name in versions if _describe_version(vars(instance).get(name)) != versions[name])
+        versions = describe_versions()
+        changed_names.update(name for name in old_versions | versions if old_versions.get(name) != versions.get(name))
         return result
 
     try:
@@ -72,14 +83,25 @@ def restore_validation_state(module: Any) -> Iterator[None]:
             yield
     finally:
         for name in changed_names:
-            vars(module)[name] = snapshots[name].value
-            snapshots[name].restore_content()
+            attributes = module._buffers if name in module._buffers else vars(module)
+            if name in snapshots:
+                attributes[name] = snapshots[name].value
+                snapshots[name].restore_content()
+            elif name in attributes:
+                delattr(module, name)
 
 
-def _take_snapshots(module: Any) -> dict[str, _Snapshot]:
-    types = (*_CONTAINER_TYPES, Number, torch.Tensor)
-    attributes = {name: value for name, value in vars(module).items() if name not in _MODULE_ATTRIBUTES}
-    return {name: _Snapshot(value) for name, value in attributes.items() if isinstance(value, types)}
+def _get_attributes(module: Any) -> dict[str, Any]:
+    """Return the module's own attributes and buffers that are not in its `state_dict`."""
+    buffers = {name: value for name, value in module._buffers.items() if name in module._non_persistent_buffers_set}
+    return {name: value for name, value in vars(module).items() if name not in _MODULE_ATTRIBUTES} | buffers
+
+
+def _list_content(value: Any) -> list[Any]:
+    """A dictionary's keys alternate with its values."""
+    if isinstance(value, dict):
+        return [part for item in value.items() for part in item]
+    return list(value) if isinstance(value, _CONTAINER_TYPES) else []
 
 
 def _describe_version(value: Any, depth: int = 0) -> object:
