@@ -9,12 +9,14 @@ import json
 import logging
 import os
 import sys
+import weakref
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 import torch
 from torch.optim import Optimizer
+from torch.utils.hooks import RemovableHandle
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import SECRET_MODE, write_file
@@ -30,6 +32,8 @@ _MAX_RECORD_COUNT = 256
 Records = dict[str, list[Group]]
 """The groups' keys by fingerprint, the oldest first."""
 
+_record_hooks = weakref.WeakKeyDictionary[Optimizer, RemovableHandle]()
+
 
 class GroupRecords:
     """Construction is collective. Only rank 0 reads `path`, and writes it unless `is_read_only`."""
@@ -37,10 +41,17 @@ class GroupRecords:
     def __init__(self, path: Path | None, shards: ShardGroup, is_read_only: bool) -> None:
         is_writer = path is not None and not (is_read_only or shards.ranks.rank) and os.access(path.parent, os.W_OK)
         self._path = path if is_writer else None
-        self._shards = shards
+        # The hooks outlive the callback, and must not keep its copies of the model.
+        self._get_shards = weakref.ref(shards)
         self._records = shards.ranks.run_on_rank_zero(lambda: _read_records(path))
 
-    def record_groups(self, optimizer: Optimizer) -> None:
+    def watch_optimizer(self, optimizer: Optimizer) -> None:
+        """Record each `state_dict()`, also after the training, until another callback watches the optimizer."""
+        if hook := _record_hooks.pop(optimizer, None):
+            hook.remove()
+        _record_hooks[optimizer] = optimizer.register_state_dict_post_hook(self._record_groups)
+
+    def _record_groups(self, optimizer: Optimizer, state_dict: object) -> None:
         """A failed write does not fail the script's checkpoint."""
         if self._path is None or "torch.distributed.checkpoint" not in sys.modules:
             return
@@ -64,7 +75,8 @@ class GroupRecords:
         def find_groups() -> list[Group]:
             return self._records.get(_compute_fingerprint(optimizer), []) if self._records else []
 
-        records = self._shards.ranks.run_on_rank_zero(find_groups) if self._shards.is_sharded else find_groups()
+        shards = self._get_shards()
+        records = shards.ranks.run_on_rank_zero(find_groups) if shards and shards.is_sharded else find_groups()
         for group, record in zip(optimizer.param_groups, records, strict=False):
             if SCHEDULED_KEY in record and SCHEDULED_KEY not in group:
                 # Attaching a scheduler has taken the loaded rate for one from outside the study, or for the first one.

@@ -7,7 +7,6 @@ from contextlib import ExitStack
 
 import torch
 from torch.optim import Optimizer
-from torch.utils.hooks import RemovableHandle
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
@@ -45,7 +44,6 @@ class OptimizerSet:
         self._proximal_term = self._create_proximal_term({})
         self._load_hooks = ExitStack()
         self._records: GroupRecords | None = None
-        self._record_hooks: dict[Optimizer, RemovableHandle] = {}
         self._untrained_optimizers: list[Optimizer] = []
         """Those without state at the last `record_revert`."""
 
@@ -71,8 +69,8 @@ class OptimizerSet:
                     "set can be merged; use an optimizer such as AdamW, with a learning-rate schedule"
                 )
         for optimizer in self._list_hookable_optimizers():
-            if self._records is not None and optimizer not in self._record_hooks:
-                self._record_hooks[optimizer] = optimizer.register_state_dict_post_hook(self._record_checkpoint)
+            if self._records is not None:
+                self._records.watch_optimizer(optimizer)
         return self.optimizers
 
     def restore_groups(self, records: GroupRecords) -> None:
@@ -127,17 +125,11 @@ class OptimizerSet:
     def release(self) -> None:
         self._load_hooks.close()
         self._proximal_term.release()
-        while self._record_hooks:
-            self._record_hooks.popitem()[1].remove()
 
     def _list_hookable_optimizers(self) -> list[Optimizer]:
         """A wrapper may skip `Optimizer.__init__`, and then has no hooks."""
         optimizers = unwrap_optimizers(self.optimizers)
         return [optimizer for optimizer in optimizers if "_optimizer_load_state_dict_post_hooks" in vars(optimizer)]
-
-    def _record_checkpoint(self, optimizer: Optimizer, state_dict: object) -> None:
-        assert self._records is not None
-        self._records.record_groups(optimizer)
 
     def _create_proximal_term(self, anchors: Anchors) -> ProximalTerm:
         optimizers = unwrap_optimizers(self._script_optimizers) if self._proximal_mu else []
