@@ -182,6 +182,35 @@ def test_round_without_the_hardest_site_reduces_no_rate(peer):
     assert collect_rates(*start_plateau_trainer(peer), 5) == [1] * 5
 
 
+def compute_pooled_scores(losses_by_round):
+    def describe_entry(number):
+        updates = [
+            {"member": name, "sample_count": 1, "base_model_metrics": {"loss": loss}}
+            for name, loss in losses_by_round[number - 1].items()
+        ]
+        return {"round": number, "members": ["a", "b"], "updates": updates, "changes": []}
+
+    return [score.metrics["loss"] for score in ScoreHistory(describe_entry).fetch_scores(len(losses_by_round))]
+
+
+def test_large_score_of_a_stopped_site_does_not_hide_the_progress_of_the_others():
+    values = compute_pooled_scores([{"a": 50_000, "b": 50_000}, *({"a": 20 * 0.99**index} for index in range(12))])
+    assert [values[index + 1] / values[index] for index in range(3, 12)] == pytest.approx([0.99] * 9)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trainers of 0.5.0 average only a round's own scores")
+def test_trainers_of_0_5_0_and_later_ones_give_a_scheduler_the_same_scores_after_an_absence():
+    losses_by_round = [{"a": 1, "b": 9}, {"a": 1}]
+    scores_of_0_5_0 = [sum(losses.values()) / len(losses) for losses in losses_by_round]
+    assert compute_pooled_scores(losses_by_round) == scores_of_0_5_0
+
+
+@pytest.mark.parametrize("absent_round_count", [1, 2, 3, 10])
+def test_site_that_returns_counts_with_the_change_of_its_score(absent_round_count):
+    values = compute_pooled_scores([{"a": 1, "b": 9}, *[{"a": 1}] * absent_round_count, {"a": 1, "b": 7}])
+    assert values == pytest.approx([5] * (1 + absent_round_count) + [4])
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_pooled_score_falls_while_each_sites_score_does_whoever_takes_part(seed):
     generator, entries = random.Random(seed), {}

@@ -12,6 +12,8 @@ from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.scheduler_counters import SchedulerCounters
 
 _METRIC_SCHEDULERS = {"ReduceLROnPlateau", "GreedyLR"}
+# An older score leaves the mean, which it could dominate so that the others' progress stays below a relative threshold.
+_MAX_ABSENT_ROUND_COUNT = 2
 
 _Reports = dict[str, tuple[int, float]]
 """The weight and the value of one metric, by the name of each site."""
@@ -36,21 +38,36 @@ class _PooledMetric:
 
     def __init__(self) -> None:
         self._reports: _Reports = {}
+        """Those in the mean."""
+        self._latest_reports: _Reports = {}
+        self._absent_round_counts: dict[str, int] = {}
         self._scale, self._offset = 1.0, 0.0
 
     def add_reports(self, reports: _Reports, members: Collection[str]) -> float | None:
         """Return the round's value, or None if only sites without an earlier score have reported."""
-        previous = self._reports
-        self._reports = {name: report for name, report in previous.items() if name in members} | reports
-        mean = _compute_mean(self._reports)
-        if not previous:
-            return mean
-        updated = {name: (weight, self._reports.get(name, (0, value))[1]) for name, (weight, value) in previous.items()}
-        result = self._scale * _compute_mean(updated) + self._offset
-        if updated != self._reports:
+        known_reports = {name: self._latest_reports[name] for name in reports if name in self._latest_reports}
+        has_value = bool(known_reports) or not self._reports
+        if self._reports:
+            self._replace_reports(self._reports | known_reports)
+            self._reports |= {name: (weight, reports[name][1]) for name, (weight, _) in known_reports.items()}
+        else:
+            self._reports = dict(reports)
+        result = self._compute_value()
+        latest = {name: report for name, report in self._latest_reports.items() if name in members} | reports
+        counts = {name: 0 if name in reports else self._absent_round_counts[name] + 1 for name in latest}
+        self._latest_reports, self._absent_round_counts = latest, counts
+        self._replace_reports({name: latest[name] for name in latest if counts[name] <= _MAX_ABSENT_ROUND_COUNT})
+        return result if has_value else None
+
+    def _compute_value(self) -> float:
+        return self._scale * _compute_mean(self._reports) + self._offset
+
+    def _replace_reports(self, reports: _Reports) -> None:
+        """Change the sites or the weights of the mean, and keep the value."""
+        if reports != self._reports:
+            value, mean, self._reports = self._compute_value(), _compute_mean(reports), reports
             # A factor keeps the sign, on which a scheduler's relative threshold depends.
-            self._scale, self._offset = (result / mean, 0.0) if result * mean > 0 else (1.0, result - mean)
-        return None if previous.keys().isdisjoint(reports) else result
+            self._scale, self._offset = (value / mean, 0.0) if value * mean > 0 else (1.0, value - mean)
 
 
 class ScoreHistory:
