@@ -122,7 +122,7 @@ def found_successor(start_fake_peer, peer, round_number, has_history):
     successor = start_fake_peer(peer.models[round_number], "successor", auto_commit=True)
     successor.predecessor = {"study_id": hash_bytes(peer.models[0]), "round": round_number}
     files = LocalFiles(successor.site_directory, hash_bytes(successor.models[0]), successor.site_directory.name)
-    shutil.copy(next(peer.site_directory.glob("local-tensors-*")), files.path)
+    shutil.copy(next(peer.site_directory.glob("local-tensors-*.safetensors")), files.path)
     if has_history:
         shutil.copytree(peer.site_directory / "local-tensor-history", files.history_directory.parent)
     return successor, files.path
@@ -141,6 +141,32 @@ def test_successor_from_an_earlier_round_restores_its_local_tensors_once(start_f
     callback.close()
     start_trainer(restarted_model := create_model(), successor.site_directory).close()
     assert_same_state(restarted_model.state_dict(), model.state_dict())
+
+
+@pytest.mark.parametrize("event", [None, "pruning", "revert", "reset"])
+def test_successor_from_a_model_that_the_site_never_loaded_gets_its_tensors_or_raises(start_fake_peer, peer, event):
+    """The trainer is absent from its update of round 3 until it loads the last model. `event` spoils that file."""
+    callback = start_trainer(model := create_model(), peer.site_directory)
+    states = train_rounds(model, callback)
+    callback.close()
+    peer.models.append(peer.models[3][:-4] + bytes(4))
+    if event == "revert":
+        commit_revert(peer, 1)
+    if event == "reset":
+        next(peer.site_directory.glob("local-tensors-*")).with_suffix(".reset").touch()
+    peer.models.append(peer.models[3][:-4] + bytes([1, 0, 0, 0]))
+    callback = start_trainer(model := create_model(), peer.site_directory)
+    train_step(model, callback)
+    callback.close()
+    if event == "pruning":
+        next(peer.site_directory.glob("local-tensor-history/*/*-5.safetensors")).unlink()
+    successor, _ = found_successor(start_fake_peer, peer, 4, has_history=True)
+    if event is None:
+        start_trainer(model := create_model(), successor.site_directory).close()
+        assert_same_state(model.state_dict(), states[3] | {"body.weight": model.body.weight})
+    else:
+        with pytest.raises(SwarmLedgerError, match="continuing from round 4 has undone the training"):
+            start_trainer(create_model(), successor.site_directory)
 
 
 @pytest.mark.parametrize("round_number", [1, 2, 3])

@@ -115,9 +115,10 @@ class LocalFiles:
                 return read_tensor_file(path, "delete it")
         return None
 
-    def list_history_rounds(self) -> dict[Path, int]:
-        """Return the round of the model of each file in the history."""
-        texts = {path: path.stem.partition("-")[2] for path in self.history_directory.glob("*-*.safetensors")}
+    def list_history_rounds(self, history_name: str | None = None) -> dict[Path, int]:
+        """Return the round of the model of each file in a history, by default this key's."""
+        directory = self.history_directory.with_name(history_name or self.history_directory.name)
+        texts = {path: path.stem.partition("-")[2] for path in directory.glob("*-*.safetensors")}
         return {path: int(text) for path, text in texts.items() if text.isdecimal()}
 
     def read_untrained_values(self, metadata: dict[str, str]) -> Tensors:

@@ -7,7 +7,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from swarmledger.torch.local_files import TRAINED_ROUND_KEY, LocalFiles, read_metadata, read_tensor_file
+from swarmledger.torch.local_files import (
+    TRAINED_ROUND_KEY,
+    LocalFiles,
+    format_identifier,
+    read_metadata,
+    read_tensor_file,
+)
 from swarmledger.torch.state import Tensors
 
 RevertedRanges = Sequence[Sequence[int]]
@@ -45,9 +51,31 @@ def read_last_valid_record(files: LocalFiles, revert: Revert) -> tuple[Tensors, 
     """For a site that never loaded the revert's model, return the history's file that has its training, if any."""
     candidates: list[tuple[int, int, Path]] = []
     for path, model_round in files.list_history_rounds().items():
-        trained_round = int(read_metadata(path, "delete it").get(TRAINED_ROUND_KEY, model_round))
+        trained_round = _read_trained_round(path, model_round)
         if not is_training_undone(trained_round, revert.reverted_ranges):
             candidates.append((trained_round, -model_round, path))
     if not candidates or not revert.is_training_current(max(candidates)[0]):
         return None
     return read_tensor_file(max(candidates)[2], "delete it")
+
+
+def read_predecessor_substitute(
+    files: LocalFiles, metadata: dict[str, str], round_number: int
+) -> tuple[Tensors, dict[str, str]] | None:
+    """For a site that never loaded a predecessor's model of `round_number`, return a later file without later training.
+
+    `metadata` is that of the site's last file of the predecessor. No revert may lie between the two models.
+    """
+    names = [
+        name for name in files.list_history_names(metadata) if name.startswith(format_identifier(metadata["study_id"]))
+    ]
+    rounds = [(number, path) for name in names for path, number in files.list_history_rounds(name).items()]
+    model_round, path = min((item for item in rounds if item[0] > round_number), default=(0, None))
+    # A file without any training may follow a reset of the tensors.
+    if path is None or not 0 < _read_trained_round(path, model_round) <= round_number:
+        return None
+    return read_tensor_file(path, "delete it")
+
+
+def _read_trained_round(path: Path, model_round: int) -> int:
+    return int(read_metadata(path, "delete it").get(TRAINED_ROUND_KEY, model_round))

@@ -40,7 +40,12 @@ from swarmledger.torch.local_files import (
     read_tensor_file,
     write_tensor_file,
 )
-from swarmledger.torch.local_reverts import Revert, is_training_undone, read_last_valid_record
+from swarmledger.torch.local_reverts import (
+    Revert,
+    is_training_undone,
+    read_last_valid_record,
+    read_predecessor_substitute,
+)
 from swarmledger.torch.local_state import LocalState, Version
 from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.selection import TensorSelection
@@ -270,6 +275,8 @@ class LocalTensorKeeper:
             return None
         is_undone = int(metadata.get(TRAINED_ROUND_KEY, metadata["round"])) > last_valid_round
         record = files.read_history(self._study["initial_model_hash"], metadata)
+        if record is None and is_undone and int(metadata.get(_REVERT_ROUND_KEY, metadata["round"])) <= last_valid_round:
+            record = read_predecessor_substitute(files, metadata, last_valid_round)
         undone_by = f"continuing from round {predecessor['round']}" if is_undone else None
         values = self._read_earlier_values(files, record, undone_by)
         if record is not None and values is not None:
