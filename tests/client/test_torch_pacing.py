@@ -91,6 +91,18 @@ def test_slow_evaluation_of_the_local_weights_displaces_no_step(
     assert scored_rounds == expected_scored_rounds
 
 
+@pytest.mark.parametrize(("evaluation_seconds", "reserved_seconds"), [(0, 0), (100, 150), (450, 0)])
+def test_only_a_short_evaluation_of_the_local_weights_is_reserved(monkeypatch, evaluation_seconds, reserved_seconds):
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: 0))
+    pacer = pacing.RoundPacer(None)
+    pacer.begin_round(None, ROUND_SECONDS)
+    pacer.begin_training(ROUND_SECONDS)
+    pacer.record_hook()
+    pacer.evaluation_seconds.extend([evaluation_seconds] * 2)
+    assert pacer.compute_round_fraction(reserved_seconds + 1) < 1
+    assert pacer.compute_round_fraction(reserved_seconds) == 1
+
+
 def test_round_that_leaves_time_for_few_steps_is_logged(start_fake_peer, serialize_model, caplog):
     peer = start_fake_peer(serialize_model(model := torch.nn.Linear(1, 1)), auto_commit=True, max_rounds=1)
     peer.max_steps, peer.seconds_left = 50, 0.0
