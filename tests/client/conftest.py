@@ -1,4 +1,5 @@
 import logging
+import sys
 from contextlib import ExitStack
 
 import pytest
@@ -12,6 +13,14 @@ from tests.support.cluster import PeerProcess
 def capture_warnings(caplog):
     """A simulation that ran earlier in this worker has raised the root logger's level."""
     caplog.set_level(logging.WARNING)
+
+
+@pytest.fixture(autouse=True)
+def remove_forward_hooks():
+    """Collecting an earlier test's unclosed callback removes its global hooks, so that `torch.compile` recompiles."""
+    if forward_calls := sys.modules.get("swarmledger.torch.forward_calls"):
+        for key in [key for key in forward_calls._REGISTRIES[0] if key < 0]:
+            forward_calls._remove_hooks(key)
 
 
 @pytest.fixture

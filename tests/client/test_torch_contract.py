@@ -133,9 +133,6 @@ def test_change_between_steps_raises_before_any_update(start_training, step_name
 @pytest.mark.parametrize("kind", ["module", "in_place", "function", "script"])
 def test_compiled_training_has_one_graph_and_is_checked(start_training, kind):
     model, graphs = create_model(), []
-    # The global hook of an earlier test's callback removes itself in a later call, which would compile again.
-    gc.collect()
-    nn.Identity()(None)
     torch.compiler.reset()
     options = {"backend": lambda graph, _: graphs.append(graph) or graph, "fullgraph": True}
     if kind == "script":
