@@ -5,11 +5,14 @@ from concurrent.futures import ProcessPoolExecutor
 
 from benchmarks.simulated_links import parse_options, run_rounds
 from simulator.loop import VirtualLoop
+from swarmledger import tuning
 
 OPTIONS = "--link-mbit 5x4,1x2.8,10x1.2 --parameters 1100000 --round-trip-ms 50 --interval 80 --rounds 1"
 
 
 def simulate_round():
+    # The measured ratio is near the default threshold, so the size of any message could decide the initial share.
+    tuning.SIMILAR_RATE_RATIO = 0.5
     loop, results = VirtualLoop(), []
 
     async def record_results():
