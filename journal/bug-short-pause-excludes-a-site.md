@@ -8,4 +8,4 @@ Found by a model acting as tester of the core.
 
 **Fix.** An owner blames no source from which it missed two heartbeats during a request of that round. A first threshold of three quarters of the failure timeout failed, because the probe starts after half of it. The tester's script then passed twice, with 12 pauses each. Its second form, in which two paused sites get a bystander blamed, was not run again.
 
-**Test.** `tests/simulator/test_short_pauses.py`. A first test combined the pause with the simulator's withholding fault. In one of its four cases a round did not commit within 60 s, with and without the fix. That was not examined.
+**Test.** `tests/simulator/test_short_pauses.py`. A first test combined the pause with the simulator's withholding fault. In one of its four cases a round did not commit within 60 s, with and without the fix. [A withholding member](bug-withholding-member-delays-two-rounds.md) has the likely cause, and a correction of this fix.

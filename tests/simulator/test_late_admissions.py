@@ -12,6 +12,7 @@ from swarmledger.ledger.governance import AddMember, SetLifecycle, SetSettings
 from swarmledger.peer.approvals import list_proposals
 from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.peer.view import create_view
+from swarmledger.protocol.agent_report import AgentReport, AgentState
 from swarmledger.protocol.reports import TrainerState
 from tests.simulator.scenarios import assert_scenario_passes, wait_until
 from tests.simulator.test_model_handover import start_join
@@ -75,6 +76,24 @@ def test_late_site_needs_no_running_trainer_if_the_members_have_ended_their_trai
         assert (study.members == study.sites) == (not is_joiner_ended) == bool(study.checker.state.round)
 
     assert_scenario_passes(run_scenario, 2, joiner_count=1, max_rounds=3, min_updates=1)
+
+
+@pytest.mark.parametrize(
+    ("agent_indices", "min_updates", "is_admitted"), [((2,), 1, True), ((2,), 2, False), ((0, 2), 1, False)]
+)
+def test_waiting_agent_gets_its_site_admitted_if_only_that_permits_a_merge(
+    agent_indices, min_updates, is_admitted, monkeypatch
+):
+    async def run_scenario(study):
+        agent_sites, report = [study.sites[index] for index in agent_indices], AgentReport(AgentState.WAITING, None)
+        monkeypatch.setattr(
+            TrainerTracker, "get_agent_report", lambda *_: report if study.get_current_site() in agent_sites else None
+        )
+        await approve_late(study, study.sites[2:])
+        await asyncio.sleep(30)
+        assert (study.members == study.sites) == is_admitted == bool(study.checker.state.round)
+
+    assert_scenario_passes(run_scenario, 2, joiner_count=1, max_rounds=3, min_updates=min_updates)
 
 
 def test_another_change_admits_a_late_site_to_a_paused_study():

@@ -49,6 +49,8 @@ class StudyTrainer:
         self._status: dict[str, Any] | None = None
         """The newest one with a current ledger."""
         self._is_status_fresh = False
+        self._awaits_admission = False
+        """Whether the site is a learner that has approved the code. Its report can make the admission due."""
         self._revoked_at: datetime.datetime | None = None
         """The last revocation of the code in `_status`, if that is approved."""
         self._viable_at = time.monotonic() if self.specification else -math.inf
@@ -94,6 +96,7 @@ class StudyTrainer:
             self._sent_report = None
             raise
         status, self._sent_report = response["status"], report
+        self._awaits_admission = status["state"] == "learner" and bool(status["code"] and status["code"]["is_approved"])
         if response["is_viable"]:
             self._viable_at = time.monotonic()
         if self.specification and (reason := find_prohibition(status, self.specification.code["hash"])):
@@ -237,7 +240,7 @@ class StudyTrainer:
         return "waiting"
 
     def _create_report(self, is_exiting: bool) -> dict[str, Any] | None:
-        state = self._find_idle_state()
+        state = self._find_idle_state() or ("waiting" if self._awaits_admission else None)
         if self._run is not None and self.specification is not None:
             state = "running" if self._run.has_started else "starting"
         if state is None:

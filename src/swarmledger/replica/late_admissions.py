@@ -50,6 +50,10 @@ class LateAdmissions:
         trainer_count = len(set(state.members.keys) - idle_keys)
         next_trainer_count = len(set(changes.configuration.members.keys) - idle_keys)
         may_need_sites = _has_trainer(online) or trainer_count < state.min_updates <= next_trainer_count
+        # A member whose own agent waits for a slot is about to train.
+        queued_keys = {key for key, seen in online.items() if seen.status.is_trainer_queued} - idle_keys
+        if queued_keys.isdisjoint(state.members.keys):
+            may_need_sites |= len(queued_keys.intersection(changes.configuration.members.keys)) >= required_count
         # The members' other trainers get time to start and to submit, before the round counts as needing more sites.
         self._trainer_seen_at = (self._trainer_seen_at or now) if may_need_sites else None
         min_seconds = tuning.ROUND_STALL_TIMEOUTS * self._detector.timeout_seconds

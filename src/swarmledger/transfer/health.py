@@ -12,9 +12,9 @@ is a small request, and then one for a chunk of padding that needs several packe
 The probes continue with exponential backoff, and the first one that succeeds restores the link.
 
 A source whose first probe passes at once is *withholding* if it sent no chunk in a whole round, and the entry blames
-it: it drops its update as slow, or has no update of it and takes its weight. A source whose heartbeats paused too
-is not. A withholding source counts as not serving until it sends a chunk, restarts, or gets another try after a
-doubling number of rounds or round intervals.
+it: it drops its update as slow, or has no update of it and takes its weight. A source whose heartbeats paused
+during its last wait is not. A withholding source counts as not serving until it sends a chunk, restarts, or gets
+another try after a doubling number of rounds or round intervals.
 """
 
 import asyncio
@@ -97,8 +97,8 @@ class LinkHealth:
         self._withholdings: dict[Key, _Withholding] = {}
         self._delivering_keys: set[Key] = set()
         """The sources that have sent a chunk in this round, or were in the middle of one."""
-        self._silent_keys: set[Key] = set()
-        """The sources from which not even a heartbeat arrived during a request of this round."""
+        self._silent_at: dict[Key, float] = {}
+        """When not even a heartbeat arrived during a request of this round, unless a later wait had heartbeats."""
         self._probed_processes: dict[Key, bytes | None] = {}
         """The sources that were asked for chunks in this round, and have passed a probe in it or were withholding."""
 
@@ -128,7 +128,7 @@ class LinkHealth:
         is the weight that a faulty member loses: it sends no chunks because they fail its checks.
         """
         members, state = self._history.get_members(entry.round), self._history.state
-        blameless_keys = self._delivering_keys | self._silent_keys
+        blameless_keys = self._delivering_keys.union(self._silent_at)
         for key, process_id in self._probed_processes.items() if entry.updates else ():
             if key in blameless_keys or key not in members or key not in state.members:
                 continue
@@ -145,7 +145,7 @@ class LinkHealth:
                 round_count = 2 * previous.round_count if previous else tuning.MIN_WITHHOLDING_ROUND_COUNT
                 ends_at = self._context.get_time() + (round_count + 1) * state.settings.round_interval_seconds
                 self._withholdings[key] = _Withholding(process_id, entry.round + round_count, ends_at, round_count)
-        self._delivering_keys, self._silent_keys, self._probed_processes = set(), set(), {}
+        self._delivering_keys, self._silent_at, self._probed_processes = set(), {}, {}
 
     def list_slow_keys(self) -> list[Key]:
         """Return the members whose links have recently been busy with one reply from one review to the next."""
@@ -216,7 +216,7 @@ class LinkHealth:
         link = self._links.by_key.get(key)
         silence_seconds = now - link.connection.last_received_at if link else 0.0
         if silence_seconds > _PAUSE_TIMEOUTS * self._context.get_timeout_seconds():
-            self._silent_keys.add(key)
+            self._silent_at[key] = now
         if now < source.waiting_since + self._reply_seconds or key in self._suspicions:
             return
         if link is None or not link.is_live or self._links.is_receiving_from(key, self._reply_seconds):
@@ -235,6 +235,8 @@ class LinkHealth:
         is_prompt = self._context.get_time() < suspicion.started_at + self._reply_seconds / 2
         if is_delivered and is_prompt and link.opened_at < suspicion.started_at - self._reply_seconds:
             self._probed_processes[key] = link.process_id
+            if self._silent_at.get(key, math.inf) < suspicion.started_at - self._context.get_timeout_seconds():
+                del self._silent_at[key]
         if is_delivered or (is_refused and not link.is_suspected and not suspicion.failure_count):
             self._restore_link(key)
             return

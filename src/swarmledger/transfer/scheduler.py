@@ -327,6 +327,11 @@ class TransferScheduler:
                 if index in transfer.missing and now > self._compute_hedge_time(transfer, requests):
                     asked_keys = {request.source for request in requests}
                     keys = [key for key in transfer.holders if key not in asked_keys]
+                    # A holder that took over the chunk of a failing source may hang, and be the only holder.
+                    if not keys and all(request.is_stalled for request in requests):
+                        owner = transfer.missing[index]
+                        is_idle = owner not in asked_keys and owner not in transfer.queues
+                        keys = [owner] if is_idle and owner in lane.sources else []
                     if keys := [key for key in keys if lane.sources[key].can_take_request(now)]:
                         key = min(keys, key=lambda key: lane.sources[key].get_hedge_rank())
                         indices = [index for index in requests[-1].indices if index in transfer.missing]
