@@ -38,6 +38,9 @@ class LateAdmissions:
         state, proposals = self._history.state, changes.proposals.values()
         if not proposals or not all(is_late_admission(self._history, item.change) for item in proposals):
             return False
+        if state.round + 1 == state.last_round:
+            # That entry would finish the study before the sites could train.
+            return True
         # No merge has changed the model while `median_distance` is 0.
         required_count = max(state.min_updates, 0 if state.median_distance else state.settings.min_ready_trainers or 0)
         if not state.is_training or len(changes.configuration.members) < required_count:
