@@ -100,6 +100,45 @@ def test_new_callback_discards_the_sum_of_an_interrupted_sample(start_trainer, o
     assert trainer.engine.accountant.history[0][2] == 10
 
 
+def create_indexed_loader():
+    """Each Poisson sample has all 400 records, whose targets are their indices."""
+    dataset = torch.utils.data.TensorDataset(torch.randn(400, 4), torch.arange(400.0)[:, None])
+    return torch.utils.data.DataLoader(dataset, batch_size=400)
+
+
+def create_manager(trainer, max_batch_size):
+    return BatchMemoryManager(
+        data_loader=trainer.loader, max_physical_batch_size=max_batch_size, optimizer=trainer.optimizer
+    )
+
+
+def test_continued_sample_uses_a_reduced_physical_batch_size(start_trainer):
+    """A script retries with a smaller `max_physical_batch_size` after an out-of-memory error."""
+    trainer = start_trainer(data_loader=create_indexed_loader())
+    with create_manager(trainer, 100) as loader:
+        batches = list(itertools.islice(loader, 2))[:1]
+        trainer.take_step(batches[0])
+    with create_manager(trainer, 50) as loader:
+        for batch in itertools.islice(loader, 6):
+            trainer.take_step(batch)
+            batches.append(batch)
+    assert [len(targets) for _, targets in batches] == [100] + 6 * [50]
+    assert torch.cat([targets for _, targets in batches]).flatten().tolist() == list(range(400))
+    assert trainer.engine.accountant.history == [(2.0, 1.0, 1)]
+
+
+def test_resumed_epoch_skips_no_part_of_a_split_sample(start_trainer):
+    """Hugging Face calls `skip_first_batches` after it has loaded a checkpoint from inside an epoch."""
+    accelerate = pytest.importorskip("accelerate")
+    trainer, indices = start_trainer(data_loader=create_indexed_loader()), []
+    with create_manager(trainer, 50) as loader:
+        for epoch_loader in (accelerate.skip_first_batches(loader, 3), loader):
+            for batch in epoch_loader:
+                trainer.take_step(batch)
+                indices += batch[1].flatten().tolist()
+    assert indices == 2 * list(range(400)) and trainer.engine.accountant.history == [(2.0, 1.0, 2)]
+
+
 def draw_noise(trainer):
     inputs, _ = next(iter(trainer.loader))
     (0 * trainer.model(inputs)).sum().backward()

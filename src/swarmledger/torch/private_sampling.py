@@ -6,7 +6,9 @@ The samplers' classes are patched, because a framework may create or copy a load
 
 import functools
 import importlib
+import itertools
 import math
+import sys
 import threading
 import weakref
 from collections import Counter, deque
@@ -53,6 +55,8 @@ class SampleRegistry:
             optimizer.zero_grad()
         with _lock:
             _patch_samplers()
+            if accelerate_module := sys.modules.get("accelerate.data_loader"):
+                _patch_skipping_sampler(accelerate_module.SkipBatchSampler)
             _registries.add(self)
         _restart_iterators()
 
@@ -97,13 +101,18 @@ class _SampleSplitter:
             if not pending:
                 if (sample := next(samples, None)) is None:
                     return
-                parts = torch.as_tensor(sample).tensor_split(max(1, math.ceil(len(sample) / sampler.max_batch_size)))
-                pending.extend((part.tolist(), part is not parts[-1]) for part in parts)
+                pending.append((sample, False))
+            indices, is_skipped = pending.popleft()
+            # A script may have reduced `max_batch_size` since the previous epoch, as after an out-of-memory error.
+            if (part_count := math.ceil(len(indices) / sampler.max_batch_size)) > 1:
+                *parts, last_part = (part.tolist() for part in torch.as_tensor(indices).tensor_split(part_count))
+                pending.extendleft(reversed([*((part, True) for part in parts), (last_part, is_skipped)]))
+                continue
             while len(announced) > len(signals):
                 announced.popleft()
-            announced.append(batch := pending.popleft())
-            sampler.optimizer.signal_skip_step(batch[1])
-            yield batch[0]
+            announced.append((indices, is_skipped))
+            sampler.optimizer.signal_skip_step(is_skipped)
+            yield indices
 
 
 @functools.cache
@@ -116,6 +125,35 @@ def _patch_samplers() -> None:
     for name in _SAMPLER_NAMES:
         patch_sampler("uniform_sampler", name, _draw_samples)
     patch_sampler("batch_memory_manager", "BatchSplittingSampler", _split_samples)
+
+
+@functools.cache
+def _patch_skipping_sampler(sampler_class: Any) -> None:
+    """Make a resumed epoch omit its last physical batches instead of its first ones.
+
+    The optimizer would apply the signals of skipped batches to later ones, so that a step spans two samples.
+    """
+    iterate_later_batches = sampler_class.__iter__
+
+    def iterate_batches(sampler: Any) -> Iterator[list[int]]:
+        if _registries and any(map(_is_splitting_sampler, _list_nested_samplers(sampler))):
+            yield from itertools.islice(sampler.batch_sampler, max(0, sampler.total_length - sampler.skip_batches))
+        else:
+            yield from iterate_later_batches(sampler)
+
+    sampler_class.__iter__ = iterate_batches
+
+
+def _is_splitting_sampler(sampler: Any) -> bool:
+    return "BatchSplittingSampler" in get_class_names(sampler)
+
+
+def _list_nested_samplers(sampler: Any) -> list[Any]:
+    """Return `sampler` and those that it wraps, the innermost last."""
+    samplers = [sampler]
+    while (inner := getattr(samplers[-1], "batch_sampler", getattr(samplers[-1], "sampler", None))) is not None:
+        samplers.append(inner)
+    return samplers
 
 
 def _split_samples(sampler: Any) -> Iterator[list[int]]:
@@ -140,14 +178,11 @@ def _draw_samples(sampler: Any) -> Iterator[list[int]]:
 def _restart_iterators() -> None:
     """Lightning starts its iterator before `on_train_start`, and the workers prefetch samples from the global seed."""
     for iterator in find_instances(_BaseDataLoaderIter):
-        samplers: list[Any] = [getattr(iterator, "_index_sampler", None)]
-        while (inner := getattr(samplers[-1], "batch_sampler", getattr(samplers[-1], "sampler", None))) is not None:
-            samplers.append(inner)
+        samplers = _list_nested_samplers(getattr(iterator, "_index_sampler", None))
         if _SAMPLER_NAMES.isdisjoint(get_class_names(samplers[-1])) or getattr(iterator, "_shutdown", False):
             continue
-        for sampler in samplers:
-            if "BatchSplittingSampler" in get_class_names(sampler):
-                # It has announced the prefetched partial batches to the optimizer.
-                sampler.optimizer._step_skip_queue.clear()
+        for sampler in filter(_is_splitting_sampler, samplers):
+            # It has announced the prefetched partial batches to the optimizer.
+            sampler.optimizer._step_skip_queue.clear()
         # The iterator may have outlived its loader, from which `_reset` reads only the length of an IterableDataset.
         iterator._reset(DataLoader(TensorDataset(torch.empty(0))))
