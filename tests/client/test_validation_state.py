@@ -57,3 +57,26 @@ def test_unchanged_content_is_not_written():
     module = Module(cache={4: torch.ones(1).expand(4)}, output=ImmutableOutput(loss=1))
     run_evaluation(module, change_state)
     assert (list(module.cache), module.output) == ([4], {"loss": 1})
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("kind", ["nested", "quantized"])
+def test_container_of_a_tensor_without_plain_storage_is_restored(kind):
+    if kind == "nested":
+        tensor = torch.nested.nested_tensor([torch.ones(2), torch.ones(3)])
+    else:
+        tensor = torch.quantize_per_tensor(torch.ones(3), 0.1, 0, torch.qint8)
+    module = Module(cache=[tensor])
+    run_evaluation(module, lambda module: module.cache.append(torch.ones(1)))
+    assert len(module.cache) == 1 and module.cache[0] is tensor
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the module's own attributes are restored")
+def test_cache_in_a_submodule_matches_its_key_in_the_module():
+    def replace_cache(module):
+        module.length, module.encoder.cache = 5, torch.ones(5)
+
+    module = Module(length=4)
+    module.encoder = Module(cache=torch.ones(4))
+    run_evaluation(module, replace_cache)
+    assert len(module.encoder.cache) == module.length

@@ -15,7 +15,7 @@ from typing import Any
 import torch
 
 from swarmledger.torch.overrides import override_attribute
-from swarmledger.torch.state import are_identical
+from swarmledger.torch.state import are_identical, is_dense_tensor
 
 _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _CONTAINER_TYPES = (list, deque, set, dict)
@@ -121,5 +121,5 @@ def _list_children(value: Any, depth: int) -> list[Any]:
 
 
 def _is_accumulator(value: Any) -> bool:
-    is_plain_tensor = type(value) is torch.Tensor and not value.requires_grad and value.layout == torch.strided
-    return is_plain_tensor and not value.is_meta and value.numel() <= _MAX_ELEMENT_COUNT
+    is_plain_tensor = type(value) is torch.Tensor and not value.requires_grad
+    return is_plain_tensor and is_dense_tensor(value) and value.numel() <= _MAX_ELEMENT_COUNT
