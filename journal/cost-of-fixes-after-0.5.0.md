@@ -12,4 +12,11 @@
 | D, `int2` | 0.88 (1.02) | 0.94 (1.03) | 0.51, 0.56 |
 | D, secure | 1.23 (1.35) | 1.30 (1.52) | 0.80, 0.83 |
 
-The ranges overlap in every row. The slow secure rounds of C led to [a change of the pacer](bug-refused-probe-throttles-a-link.md), which this table does not include. The changes were not timed one by one.
+The ranges overlap in every row. The changes were not timed one by one.
+
+The slow secure rounds of C led to a check of the pacer, which could overshoot. After that fix, C ran again in the same way. The worst secure round is still slower than on 0b10ace2.
+
+| Workload | 0b10ace2 | a1c7607d | CPU seconds, before and after |
+|---|---|---|---|
+| C, `int8` | 1.49 (1.59) | 1.44 (1.48) | 0.94, 0.97 |
+| C, secure | 2.53 (3.09) | 2.54 (3.46) | 1.47, 1.53 |

@@ -71,7 +71,6 @@ def test_container_of_a_tensor_without_plain_storage_is_restored(kind):
     assert len(module.cache) == 1 and module.cache[0] is tensor
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the module's own attributes are restored")
 def test_cache_in_a_submodule_matches_its_key_in_the_module():
     def replace_cache(module):
         module.length, module.encoder.cache = 5, torch.ones(5)

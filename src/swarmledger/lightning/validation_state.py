@@ -1,4 +1,4 @@
-"""Undoes what `validation_step` collects in the module while `evaluate_model` calls it.
+"""Undoes what `validation_step` collects in the module and its submodules while `evaluate_model` calls it.
 
 The Trainer's next validation would otherwise include those outputs, some of which are of the local weights.
 """
@@ -17,6 +17,8 @@ import torch
 from swarmledger.torch.overrides import override_attribute
 from swarmledger.torch.state import are_identical, is_dense_tensor
 
+_AttributeName = tuple[int, str]
+"""The index of a submodule, because the hash of a TorchMetrics object follows its state, and a name in it."""
 _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _CONTAINER_TYPES = (list, deque, set, dict)
 # Enough for a dictionary of lists per data loader.
@@ -57,13 +59,13 @@ def restore_validation_state(module: Any) -> Iterator[None]:
 
     Other attributes keep what the block writes, such as a history of scores. The guard covers the `state_dict`.
     """
-    validation_step = module.validation_step
-    snapshots = {name: _Snapshot(value) for name, value in _get_attributes(module).items()}
-    changed_names: set[str] = set()
+    validation_step, owners = module.validation_step, list(module.modules())
+    snapshots = {name: _Snapshot(value) for name, value in _get_attributes(owners).items()}
+    changed_names: set[_AttributeName] = set()
 
-    def describe_versions() -> dict[str, object]:
+    def describe_versions() -> dict[_AttributeName, object]:
         """An attribute that has changed once is not read again, because it may grow with each batch."""
-        attributes = _get_attributes(module)
+        attributes = _get_attributes(owners)
         return {name: _describe_version(attributes[name]) for name in attributes.keys() - changed_names}
 
     @wraps(validation_step)
@@ -82,19 +84,23 @@ def restore_validation_state(module: Any) -> Iterator[None]:
         with override_attribute(module, "validation_step", MethodType(watch_step, module)):
             yield
     finally:
-        for name in changed_names:
-            attributes = module._buffers if name in module._buffers else vars(module)
-            if name in snapshots:
-                attributes[name] = snapshots[name].value
-                snapshots[name].restore_content()
+        for index, name in changed_names:
+            owner = owners[index]
+            attributes = owner._buffers if name in owner._buffers else vars(owner)
+            if snapshot := snapshots.get((index, name)):
+                attributes[name] = snapshot.value
+                snapshot.restore_content()
             elif name in attributes:
-                delattr(module, name)
+                delattr(owner, name)
 
 
-def _get_attributes(module: Any) -> dict[str, Any]:
-    """Return the module's own attributes and buffers that are not in its `state_dict`."""
-    buffers = {name: value for name, value in module._buffers.items() if name in module._non_persistent_buffers_set}
-    return {name: value for name, value in vars(module).items() if name not in _MODULE_ATTRIBUTES} | buffers
+def _get_attributes(owners: list[Any]) -> dict[_AttributeName, Any]:
+    """Return the attributes and buffers of `owners` that are not in the `state_dict`."""
+    attributes: dict[_AttributeName, Any] = {}
+    for index, owner in enumerate(owners):
+        attributes |= {(index, name): value for name, value in vars(owner).items() if name not in _MODULE_ATTRIBUTES}
+        attributes |= {(index, name): owner._buffers.get(name) for name in owner._non_persistent_buffers_set}
+    return attributes
 
 
 def _list_content(value: Any) -> list[Any]:
