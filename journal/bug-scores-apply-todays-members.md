@@ -7,3 +7,5 @@
 - **Also found,** by the random histories: a member whose first score was of a reverted model had no estimate before its next score.
 - **Cost:** a curve can step where the members change. Scoring reads one stored member list per change of the members.
 - **Test:** tests/report/test_score_agreement.py compares all views with a separate computation on 40 random histories. Two tests in tests/ledger asserted the old rule, and now assert the new one.
+
+**Regression.** The fix at first also limited `members_without_score` to the members of the model's round, so it omitted a later joiner that had yet to score. An earlier release's regression script showed that, and the field lists the current members again (`test_sites_without_a_score_are_current_members`).

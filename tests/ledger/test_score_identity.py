@@ -226,11 +226,11 @@ def test_models_are_compared_across_the_replacement_of_all_keys():
     assert (best["round"], best["value"], best["estimated_members"]) == (1, 0.625, ["site-1"])
 
 
-def test_sites_without_a_score_are_the_members_of_the_models_round_under_their_newest_keys():
-    study = Study(3)
+def test_sites_without_a_score_are_current_members():
+    study = Study(2)
     commit_round(study, 0.5, 0.5)
     replace_key(study, 1, 5)
-    study.commit_change(AddMember(study.records[3]))
+    study.commit_change(AddMember(study.records[2]))
     best = describe_best_round(study.history, study.history.scoreboard, "auc", "max")
     assert best["members_without_score"] == ["site-2"]
 

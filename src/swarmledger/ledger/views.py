@@ -205,7 +205,7 @@ def describe_best_round(
         "metric": metric,
         "mode": mode,
         "value": scoreboard.compute_scores(history, best_round, best_round)[best_round][metric],
-        "members_without_score": [name for key, name in names.items() if key not in scoring_keys],
+        "members_without_score": [member.name for member in history.state.members if member.key not in scoring_keys],
         "estimated_members": [name for key, name in names.items() if key in estimated_keys],
         "model_hash": history.model_hashes[best_round].hex(),
         "best_retained_round": retained_round,
