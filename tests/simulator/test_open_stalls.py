@@ -110,7 +110,9 @@ def test_one_stalled_request_of_a_trainer_costs_only_its_round(monkeypatch):
             assert get_exclusion_reason(study, site) is None
 
     settings = {"close_early": True, "round_interval_seconds": 20.0}
-    assert_scenario_passes(run_scenario, 5, parameter_count=PARAMETER_COUNT, **settings)
+    # About one seed in eight has no such stall.
+    for seed in range(8):
+        assert_scenario_passes(run_scenario, 5, seed=seed, parameter_count=PARAMETER_COUNT, **settings)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reason follows the status when the entry is built")
