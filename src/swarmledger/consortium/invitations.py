@@ -6,6 +6,7 @@ that key's consents, as soon as a member confirms that the study would admit it.
 
 import asyncio
 import logging
+import re
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -54,7 +55,8 @@ class InvitationHandler:
                 await (self._found_studies(proposal) if self._may_found(proposal) else self._approve_studies(proposal))
             except (SwarmLedgerError, OSError) as error:
                 obstacles[proposal.proposal_id] = str(error)
-                if proposal.proposal_id not in self.obstacles:
+                # A cause's figures, such as the free disk space, may change with each attempt.
+                if re.sub(r"\d", "", str(error)) != re.sub(r"\d", "", self.obstacles.get(proposal.proposal_id, "")):
                     logger.warning("proposal %s waits: %s", proposal.proposal_id.hex()[:16], error)
         self.obstacles = obstacles
         return bool(proposals)
