@@ -8,13 +8,12 @@
 #include <unistd.h>
 
 #include "batch.h"
-#include "kernels.h"
+#include "checksum.h"
 
 #ifdef HAS_VECTOR_KERNELS
 #include <cpuid.h>
 #endif
 
-enum { SUM_COUNT = 4, SUM_LANE_COUNT = 8 };
 /* Copying or hashing fewer bytes takes less time than passing the GIL. See journal/large-round-limits.md. */
 enum { MIN_RELEASED_BYTES = 640 * 1024 };
 
@@ -25,7 +24,7 @@ typedef struct {
     Py_buffer buffer;
     long long offset;
     size_t transferred_size;
-    uint64_t checksum[SUM_COUNT];
+    uint64_t checksum[CHECKSUM_WORD_COUNT];
     uint8_t digest[DIGEST_BYTES];
 } Range;
 
@@ -64,38 +63,6 @@ static int transfer_range(int descriptor, Range *range, int is_write) {
         range->transferred_size += result > 0 ? result : 0;
     }
     return 0;
-}
-
-typedef uint64_t LaneSums __attribute__((vector_size(4 * SUM_LANE_COUNT)));
-
-/* `sums` has those of the even words of a row, and then those of the odd ones. */
-INLINE void add_row(LaneSums sums[2][SUM_COUNT], const uint8_t *row) {
-    LaneSums words;
-    memcpy(&words, row, sizeof(words));
-    sums[0][0] += words & UINT32_MAX, sums[1][0] += words >> 32;
-    for (int i = 1; i < SUM_COUNT; i++) sums[0][i] += sums[0][i - 1], sums[1][i] += sums[1][i - 1];
-}
-
-/* Only the last piece of a buffer may end inside a row. */
-MULTIVERSION static void add_rows(void *lane_sums, const uint8_t *data, size_t size) {
-    LaneSums sums[2][SUM_COUNT];
-    uint8_t last_row[sizeof(LaneSums)] = {0};
-    size_t offset = 0;
-    memcpy(sums, lane_sums, sizeof(sums));
-    for (; size - offset >= sizeof(LaneSums); offset += sizeof(LaneSums))
-        prefetch_ahead(data + offset, 1), add_row(sums, data + offset);
-    if (offset < size) add_row(sums, memcpy(last_row, data + offset, size - offset));
-    memcpy(lane_sums, sums, sizeof(sums));
-}
-
-/* checksums.py describes the result. */
-static void join_lanes(uint64_t *checksum, LaneSums sums[2][SUM_COUNT], size_t size) {
-    for (int i = 0; i < SUM_COUNT; i++) {
-        checksum[i] = 0;
-        for (int lane = 0; lane < SUM_LANE_COUNT; lane++)
-            checksum[i] = checksum[i] * UINT64_C(0x9E3779B97F4A7C15) + sums[lane % 2][i][lane / 2];
-    }
-    checksum[0] += size;
 }
 
 static PyObject *get_size(const Range *range) { return PyLong_FromSize_t(range->transferred_size); }
@@ -142,11 +109,7 @@ static PyObject *process_ranges(PyObject *tuple, Direction direction, int descri
         for (Range *range = list.ranges; range < list.ranges + list.count && !error; range++) {
             if (direction == NO_TRANSFER) range->transferred_size = range->buffer.len;
             else error = transfer_range(descriptor, range, direction == WRITE);
-            if (is_summed) {
-                LaneSums sums[2][SUM_COUNT] = {0};
-                add_rows(sums, range->buffer.buf, range->transferred_size);
-                join_lanes(range->checksum, sums, range->transferred_size);
-            }
+            if (is_summed) compute_checksum(range->checksum, range->buffer.buf, range->transferred_size);
 #ifdef HAS_VECTOR_KERNELS
             if (is_hashed) compute_digest(range->digest, range->buffer.buf, range->transferred_size, work_space);
 #endif
@@ -192,8 +155,8 @@ static PyObject *call_scan_buffers(PyObject *module, PyObject *arguments) {
 static PyObject *call_copy_and_sum(PyObject *module, PyObject *arguments) {
     enum { PIECE_BYTES = 128 * 1024 };
     Py_buffer source;
-    LaneSums sums[2][SUM_COUNT] = {0};
-    uint64_t checksum[SUM_COUNT];
+    LaneSums sums[2][CHECKSUM_WORD_COUNT] = {0};
+    uint64_t checksum[CHECKSUM_WORD_COUNT];
     if (!PyArg_ParseTuple(arguments, "y*", &source)) return NULL;
     PyObject *copy = PyByteArray_FromStringAndSize(NULL, source.len);
     Py_BEGIN_ALLOW_THREADS

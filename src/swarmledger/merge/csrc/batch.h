@@ -1,4 +1,6 @@
 /* Declarations of the module `_batch`. Its vector kernels exist only for x86-64, and need AVX2 or AVX-512 at run time. */
+#pragma once
+
 #include <stddef.h>
 #include <stdint.h>
 #include <string.h>
