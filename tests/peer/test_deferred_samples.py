@@ -20,7 +20,7 @@ BASE = SimpleNamespace(
     model_hash=b"\7" * 32,
     content=SimpleNamespace(layout=LAYOUT),
     read_unverified_chunks=lambda indices: [b""] * len(indices),
-    has_chunks=lambda chunks: True,
+    has_chunks=lambda chunks, checksums: True,
 )
 
 

@@ -39,7 +39,7 @@ def run_stage(monkeypatch, layout, is_merge, indices, wrong_calls):
         model_hash=b"\7" * 32,
         content=SimpleNamespace(layout=layout),
         read_unverified_chunks=lambda indices: [b""] * len(indices),
-        has_chunks=lambda chunks: True,
+        has_chunks=lambda chunks, checksums: True,
     )
     with contextlib.suppress(MismatchError):
         for index in indices:

@@ -160,10 +160,10 @@ class StoredModel(NamedTuple):
                 raise CorruptModelError(self.model_hash, f"the file ends before the end of chunk {index}")
         return chunks
 
-    def has_chunks(self, chunks: Mapping[int, Buffer]) -> bool:
-        """Return whether `chunks` are those of this model."""
+    def has_chunks(self, chunks: Mapping[int, Buffer], checksums: Sequence[bytes] = ()) -> bool:
+        """Return whether `chunks` are those of this model. `checksums` are theirs, if the caller has computed them."""
         digests = [get_digest(self.manifest, index) for index in chunks]
-        return self.content.verifier.find_wrong_chunk([*chunks.values()], digests) is None
+        return self.content.verifier.find_wrong_chunk([*chunks.values()], digests, checksums) is None
 
     def read_chunk_set(self, indices: Iterable[int]) -> dict[int, Buffer]:
         """Return verified chunks by their index, or raise CorruptModelError."""

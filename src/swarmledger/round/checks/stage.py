@@ -12,6 +12,9 @@ No result leaves a stage unless all of this holds:
 A fault that changes both runs alike also lasts through the self-test between them, whenever it begins and ends. So a
 stored batch needs no later self-test, and stays valid if its peer crashes, stalls or loses its other chunks.
 
+A stage may make both runs, the self-test and the base's checksums in one native call (`NativeRuns`). That call only
+computes, and Python compares its results.
+
 A run computes its own digest, so the receiver detects any later change of the result.
 
 A large model's sample is *deferred*: it follows the storing of its batch, and only the end of the stage depends on it.
@@ -20,7 +23,7 @@ It takes a hundred times as long as a batch's kernels, and the model's SHA-256 c
 
 import functools
 import itertools
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, Generic, NamedTuple, TypeAlias, TypeVar
 
 from swarmledger.errors import SwarmLedgerError, TransientError
@@ -54,6 +57,19 @@ ComputeChunks: TypeAlias = Callable[[Mapping[int, Buffer]], dict[int, ComputedCh
 """Takes chunks of the base model by their indices, and returns the results at those indices. It has no side effect."""
 
 
+class NativeRuns(NamedTuple, Generic[DetailsT]):
+    """`results` are those of the first run. `base_checksums` follow the second, and have the order of the bases."""
+
+    results: dict[int, ComputedChunk[DetailsT]]
+    are_runs_equal: bool
+    has_passed_self_test: bool
+    base_checksums: Sequence[bytes]
+
+
+ComputeNatively: TypeAlias = Callable[[Mapping[int, Buffer]], NativeRuns[DetailsT] | None]
+"""Like `ComputeChunks`. It returns None for chunks that need that function, such as those with invalid values."""
+
+
 class StageCheck:
     """Thread-safe. The sample is the first chunk of each combination of dtypes, and one in `SAMPLE_INTERVAL` or more.
 
@@ -82,6 +98,7 @@ class StageCheck:
         compute: ComputeChunks[DetailsT],
         last_index: int,
         verify_inputs: Callable[[], int | None] = lambda: None,
+        compute_natively: ComputeNatively[DetailsT] = lambda bases: None,
     ) -> dict[int, ComputedChunk[DetailsT]]:
         """Return the checked results, raise the error on which the runs agree, or raise MismatchError.
 
@@ -89,7 +106,7 @@ class StageCheck:
         `verify_inputs` raises an error for changed buffers, or replaces them and returns their number.
         """
         sample = self._select_sample(indices, base, last_index)
-        return self._compute_until_verified(base, indices, compute, sample, verify_inputs)
+        return self._compute_until_verified(base, indices, compute, sample, verify_inputs, compute_natively)
 
     def compute_and_store(
         self,
@@ -99,6 +116,7 @@ class StageCheck:
         last_index: int,
         store: Callable[[dict[int, ComputedChunk[DetailsT]]], None],
         verify_inputs: Callable[[], int | None] = lambda: None,
+        compute_natively: ComputeNatively[DetailsT] = lambda bases: None,
     ) -> None:
         """Pass the results of `compute_chunks` to `store`, which must not change them. An error may follow `store`.
 
@@ -107,18 +125,18 @@ class StageCheck:
         """
         is_large = base.content.layout.chunk_count >= _MIN_DEFERRING_CHUNK_COUNT
         if self._is_merge and last_index in indices:
-            results = self.compute_chunks(base, indices, compute, last_index, verify_inputs)
+            results = self.compute_chunks(base, indices, compute, last_index, verify_inputs, compute_natively)
             self._finish_deferred_samples()
             return store(results)
         if not is_large or self._samples_all_chunks:
-            return store(self.compute_chunks(base, indices, compute, last_index, verify_inputs))
+            return store(self.compute_chunks(base, indices, compute, last_index, verify_inputs, compute_natively))
         sample = self._select_sample(indices, base, last_index)
-        results = self._compute_until_verified(base, indices, compute, set(), verify_inputs)
+        results = self._compute_until_verified(base, indices, compute, set(), verify_inputs, compute_natively)
         if not sample:
             return store(results)
 
         def verify_sample() -> None:
-            expected = self._compute_until_verified(base, sample, compute, sample, verify_inputs)
+            expected = self._compute_until_verified(base, sample, compute, sample, verify_inputs, compute_natively)
             if _describe_outcome(results, sample) != _describe_outcome(expected, sample):
                 raise self._health.record_fault(f"a stored result of the chunks {sorted(sample)} is wrong")
 
@@ -148,23 +166,24 @@ class StageCheck:
         compute: ComputeChunks[DetailsT],
         sample: set[int],
         verify_inputs: Callable[[], int | None],
+        compute_natively: ComputeNatively[DetailsT],
     ) -> dict[int, ComputedChunk[DetailsT]]:
         for _ in range(_MAX_ATTEMPT_COUNT):
             bases = dict(zip(sorted(indices), base.read_unverified_chunks(sorted(indices)), strict=True))
-            first = _run_computation(compute, bases)
-            if bases:
-                self._health.verify_study_kernels(code_bits=self._code_bits, is_merge_tested=self._is_merge)
-            second = _run_computation(compute, bases)
+            runs = (compute_natively(bases) if bases else None) or self._compute_twice(compute, bases)
+            first, are_runs_equal, has_passed_self_test, base_checksums = runs
             sampled_bases = bases if isinstance(first, Exception) else {index: bases[index] for index in sample}
             with native.use_numpy_kernels():
                 reference = _run_computation(compute, sampled_bases) if sampled_bases else {}
             if verify_inputs():
                 cause = f"a buffer of the inputs of the chunks {sorted(indices)} changed"
-            elif not base.has_chunks(bases):
+            elif not base.has_chunks(bases, base_checksums):
                 # This raises if the file is corrupt, and not only the buffer.
                 base.read_chunk_set(indices)
                 cause = f"a buffer of the base model's chunks {sorted(indices)} changed"
-            elif _describe_outcome(first, indices) != _describe_outcome(second, indices):
+            elif not has_passed_self_test:
+                cause = f"the kernel self-test failed between two computations of the chunks {sorted(indices)}"
+            elif not are_runs_equal:
                 cause = f"two computations of the chunks {sorted(indices)} differ"
             elif _list_digests(first, sample) != _list_digests(reference, sample):
                 cause = f"the native and the NumPy kernels differ in one of the chunks {sorted(sampled_bases)}"
@@ -175,6 +194,16 @@ class StageCheck:
             self._health.record_mismatch(cause)
             sample = set(indices)
         raise self._health.record_fault(cause)
+
+    def _compute_twice(
+        self, compute: ComputeChunks[DetailsT], bases: Mapping[int, Buffer]
+    ) -> tuple["_Outcome[DetailsT]", bool, bool, Sequence[bytes]]:
+        """Return the fields of `NativeRuns`. A failed self-test raises MismatchError."""
+        first = _run_computation(compute, bases)
+        if bases:
+            self._health.verify_study_kernels(code_bits=self._code_bits, is_merge_tested=self._is_merge)
+        second = _run_computation(compute, bases)
+        return first, _describe_outcome(first, bases) == _describe_outcome(second, bases), True, ()
 
     def _select_sample(self, indices: Collection[int], base: StoredModel, last_index: int) -> set[int]:
         if self._samples_all_chunks:
