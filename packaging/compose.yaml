@@ -21,6 +21,8 @@ services:
       - "127.0.0.1:7401:7401"
     environment:
       XDG_STATE_HOME: /state
+      # The containers' network stays inside this host.
+      SWARMLEDGER_ALLOW_PLAIN_HTTP: "1"
     volumes:
       - /var/lib/swarmledger/site:/site
       # The site's privacy spending in all of its standalone studies.
@@ -42,10 +44,11 @@ services:
       USER: trainer
       HOME: /tmp
       SWARMLEDGER_URL: http://peer:7401
-      SWARMLEDGER_TOKEN_FILE: /run/secrets/api_token
+      SWARMLEDGER_ALLOW_PLAIN_HTTP: "1"
+      SWARMLEDGER_TOKEN_FILE: /run/secrets/trainer_token
       SWARMLEDGER_STATE_DIRECTORY: /state
-    # The trainer gets the token and the training data, but not the site's key. The peer gets no training data.
-    secrets: [api_token]
+    # The trainer gets its own token, and neither the site's key nor its voting token. The peer gets no training data.
+    secrets: [trainer_token]
     volumes:
       - ${TRAINING_DATA:-/srv/training-data}:/data:ro
       - /var/lib/swarmledger/trainer:/state
@@ -60,5 +63,5 @@ volumes:
       o: uid=10001,gid=10001,mode=0700
 
 secrets:
-  api_token:
-    file: /var/lib/swarmledger/site/api.token
+  trainer_token:
+    file: /var/lib/swarmledger/site/trainer.token

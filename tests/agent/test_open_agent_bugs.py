@@ -1,10 +1,8 @@
 """Known issues of the agent and of its trainers' access. Each test states the right behavior."""
 
 import datetime
-import os
 import shlex
 import shutil
-import signal
 import time
 from unittest import mock
 
@@ -21,8 +19,8 @@ from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.site.directory import Site
 from tests.agent.studies import approve_code, create_study, propose_code
+from tests.agent.test_isolation import run_shell_script
 from tests.agent.test_reports import send_report
-from tests.support.agents import is_process_alive
 from tests.support.certificates import Authority
 from tests.support.cluster import compute_update, create_weights, run_command, run_json_command, wait_until
 
@@ -123,34 +121,11 @@ def test_slurm_trainer_inherits_no_slurm_job_of_the_agent(tmp_path, monkeypatch)
     assert output_path.read_text() == ""
 
 
-def run_shell_script(peer, create_agent, code_directory, script):
-    """Return the file `result` that the first run of `script` writes into its working directory, DATA_DIRECTORY."""
-    lines = 'cd "$DATA_DIRECTORY"', "mkdir started || exec sleep 600", script
-    (code_directory / "run.sh").write_text("\n".join(lines))
-    propose_code(peer, code_directory, "sh run.sh")
-    agent = create_agent(peer, environment={"SITE_PATH": str(peer.path)}).start()
-    wait_until(lambda: "the trainer has ended" in agent.log_path.read_text(), "the end of the run")
-    return (agent.data_path / "result").read_text().strip()
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trainer runs as the agent's user")
-def test_shipped_code_cannot_read_the_site_key(peer, create_agent, code_directory):
-    script = 'if test -r "$SITE_PATH/identity.key"; then echo readable; fi > result'
-    assert run_shell_script(peer, create_agent, code_directory, script) == ""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the runner knows a new detached worker")
-def test_new_detached_worker_ends_with_its_killed_runner(peer, create_agent, code_directory):
-    script = """
-        kill -STOP $PPID
-        setsid --fork env -i /bin/sh -c 'echo $$ > result; exec /bin/sleep 600'
-        until test -s result; do sleep 0.05; done
-        kill -KILL $PPID
-    """
-    worker_pid = int(run_shell_script(peer, create_agent, code_directory, script))
-    if is_alive := is_process_alive(worker_pid):
-        os.kill(worker_pid, signal.SIGKILL)
-    assert not is_alive
+def test_shipped_code_cannot_change_the_other_files_of_the_agents_user(peer, create_agent, code_directory, tmp_path):
+    (path := tmp_path / "sitecustomize.py").touch()
+    run_shell_script(peer, create_agent, code_directory, f"echo changed > {shlex.quote(str(path))}; touch result")
+    assert path.read_text() == ""
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revocation withdraws no accepted update")
@@ -189,13 +164,3 @@ def test_doctor_reports_the_end_of_the_certificate_validity(create_cluster, tmp_
         Authority(tmp_path / "ca.pem").enable_https(peer.path)
     peer.start()
     assert "expire" in run_command("doctor", peer.path, check=False).stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check reads the host of api_listen")
-def test_doctor_reports_plain_http_beyond_loopback(create_cluster):
-    peer = create_cluster(1, start=False)[0]
-    reports = [run_command("doctor", peer.path, check=False).stdout]
-    path = peer.path / "peer.toml"
-    path.write_text(path.read_text().replace('api_listen = "127.0.0.1', 'api_listen = "0.0.0.0'))
-    reports.append(run_command("doctor", peer.path, check=False).stdout)
-    assert ["api_tls_certificate" in report for report in reports] == [False, True]

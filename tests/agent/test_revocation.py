@@ -1,6 +1,5 @@
 """Only reviewed code runs, and a revocation of code or of a token holds under faults."""
 
-import json
 import secrets
 import shutil
 import urllib.error
@@ -121,8 +120,6 @@ def test_revocation_ends_detached_workers_without_agent_and_peer(
     agent.kill()
     peer.kill()
     if is_runner_killed:
-        path = next(agent.work_path.glob("*/runs/*")) / "processes.json"
-        wait_until(lambda: path.exists() and run["worker_pid"] in dict(json.loads(path.read_text())), "the record")
         (trainer := psutil.Process(run["pid"])).parent().kill()
         trainer.kill()
     run_command("code", "revoke", peer.path)

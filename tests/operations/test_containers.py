@@ -50,10 +50,11 @@ def test_trainer_uses_shared_memory_if_it_shares_a_volume(create_cluster, tmp_pa
     with PrivateNetwork() as network:
         peer_host, trainer_host = network.add_host(), network.add_host()
         variables = {"SWARMLEDGER_URL": f"http://{peer_host.address}:{port}", "SWARMLEDGER_TOKEN_FILE": str(token_path)}
-        with subprocess.Popen([*peer_host.prefix, *peer_prefix, *COMMAND, "run", "/mnt"]) as process:
+        environment = os.environ | {"SWARMLEDGER_ALLOW_PLAIN_HTTP": "1"}
+        with subprocess.Popen([*peer_host.prefix, *peer_prefix, *COMMAND, "run", "/mnt"], env=environment) as process:
             try:
                 trainer_command = [*trainer_host.prefix, *trainer_prefix, sys.executable, "-c", TRAINER_SCRIPT]
-                output = subprocess.check_output(trainer_command, env=os.environ | variables, text=True, timeout=120)
+                output = subprocess.check_output(trainer_command, env=environment | variables, text=True, timeout=120)
             finally:
                 process.kill()
     model_hash, *facts = output.split()

@@ -1,6 +1,7 @@
 """How a run reaches the peer. A study has at most one valid token of the agent, so no earlier run can submit."""
 
 import contextlib
+import os
 import socket
 from pathlib import Path
 
@@ -8,7 +9,7 @@ from cryptography import x509
 
 from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.runs import Run
-from swarmledger.client.http import TOKEN_FILE_VARIABLE, URL_VARIABLE, parse_url
+from swarmledger.client.http import TOKEN_FILE_VARIABLE, URL_VARIABLE, check_url_encryption, parse_url
 from swarmledger.client.tls import CA_FILE_VARIABLE, read_certificates
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import read_text, write_file
@@ -28,17 +29,23 @@ def grant_access(site: Site, config: AgentConfig, run: Run, is_remote: bool) -> 
     tokens.create_token(site, _TOKEN_NAME_PREFIX + run.path.name, run.token_path)
     root = Site(site.root_path)
     variables = {URL_VARIABLE: config.url or choose_url(root, is_remote), TOKEN_FILE_VARIABLE: str(run.token_path)}
-    if config.ca_file is not None:
-        variables[CA_FILE_VARIABLE] = str(root.path.absolute() / config.ca_file)
-    else:
-        variables |= _share_certificate(root, run, is_remote)
+    if (certificate_path := find_certificate_path(root, config)) is not None:
+        write_file(run.path / _CERTIFICATE_NAME, _encode_certificates(certificate_path))
+        variables[CA_FILE_VARIABLE] = str(run.path / _CERTIFICATE_NAME)
     return variables
 
 
-def update_certificate_copy(root_path: Path, run: Run) -> None:
+def find_certificate_path(root: Site, config: AgentConfig) -> Path | None:
+    """A run gets a copy of this file without the key, which the same file may hold."""
+    if config.ca_file is not None:
+        return root.path.absolute() / config.ca_file
+    return tls_paths[0] if (tls_paths := root.resolve_tls_paths()) else None
+
+
+def update_certificate_copy(certificate_path: Path, run: Run) -> None:
     """Pass a renewed certificate on to a run that has a copy of it."""
-    if (path := run.path / _CERTIFICATE_NAME).exists() and (tls_paths := Site(root_path).resolve_tls_paths()):
-        content = _encode_certificates(tls_paths[0])
+    if (path := run.path / _CERTIFICATE_NAME).exists():
+        content = _encode_certificates(certificate_path)
         if content != path.read_bytes():
             write_file(path, content, overwrite=True)
 
@@ -46,6 +53,8 @@ def update_certificate_copy(root_path: Path, run: Run) -> None:
 def check_access_config(root: Site, config: AgentConfig) -> None:
     if config.url is not None and parse_url(config.url.strip()) is None:
         raise SwarmLedgerError(f"url must be http://HOST:PORT or https://HOST:PORT, got {config.url!r}")
+    if config.url is not None:
+        check_url_encryption(config.url.strip(), os.environ)
     if config.ca_file is not None:
         read_certificates(root.path / config.ca_file)
 
@@ -80,14 +89,3 @@ def _list_certified_hosts(certificate_path: Path) -> list[str]:
 
 def _encode_certificates(path: Path) -> bytes:
     return "\n".join(read_certificates(path)).encode()
-
-
-def _share_certificate(root: Site, run: Run, is_remote: bool) -> dict[str, str]:
-    """Another machine gets a copy without the key, which the same file may hold."""
-    if (tls_paths := root.resolve_tls_paths()) is None:
-        return {}
-    path = tls_paths[0]
-    if is_remote:
-        write_file(run.path / _CERTIFICATE_NAME, _encode_certificates(path))
-        path = run.path / _CERTIFICATE_NAME
-    return {CA_FILE_VARIABLE: str(path)}

@@ -30,6 +30,7 @@ class AgentConfig(TrainerOptions, frozen=True, kw_only=True):
     work_directory: _Word = "agent"
     url: _Word | None = None
     ca_file: _Word | None = None
+    hide_site_directory: bool = True
     studies: dict[str, TrainerOptions] = {}
     """By a glob pattern of study names."""
 

@@ -18,6 +18,7 @@ from typing import Any
 
 import psutil
 
+from swarmledger.agent.isolation import NOT_EXECUTABLE_EXIT_CODE, create_isolated_command
 from swarmledger.agent.permission import can_start_trainer, find_prohibition
 from swarmledger.agent.runs import KILL_TIMEOUT_SECONDS, RUN_VARIABLE, Run, RunResult, RunSpecification
 from swarmledger.client.http import ApiConnection
@@ -30,10 +31,8 @@ logger = logging.getLogger("swarmledger.runner")
 _POLL_SECONDS = 0.1
 _STATUS_POLL_SECONDS = 1.0
 _CONNECT_TIMEOUT_SECONDS = 60.0
-_RECORD_INTERVAL_SECONDS = 2.0
 _PR_SET_CHILD_SUBREAPER = 36
 _MIN_FINISH_TIMEOUT_SECONDS = 30.0
-_NOT_EXECUTABLE_EXIT_CODE = 127
 _FINISH_TIMEOUT_REASON = "its time to score the final model is over"
 
 
@@ -65,6 +64,9 @@ class Runner:
     def _execute_command(self) -> int:
         command = self._specification.command
         logger.info("starting %s, of the code %s, in %s", command, self._code_hash, self._run.code_path)
+        if hidden_paths := self._specification.hidden_paths:
+            command = create_isolated_command(command, hidden_paths, self._specification.visible_paths)
+        self._run.mark_process()
         # An orphan then becomes this process's child, whatever its session and its environment.
         if sys.platform == "linux":
             ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
@@ -74,15 +76,10 @@ class Runner:
             )
         except OSError as error:
             logger.error("cannot execute %r: %s", command[0], error.strerror)
-            return _NOT_EXECUTABLE_EXIT_CODE
-        record_at = time.monotonic()
+            return NOT_EXECUTABLE_EXIT_CODE
         while process.poll() is None and not self._find_stop_reason():
             time.sleep(_POLL_SECONDS)
             _reap_orphans(process)
-            if time.monotonic() >= record_at:
-                record_at = time.monotonic() + _RECORD_INTERVAL_SECONDS
-                with contextlib.suppress(SwarmLedgerError, psutil.Error):
-                    self._run.record_processes(psutil.Process().children(recursive=True))
         if process.poll() is None:
             logger.info("stopping the trainer: %s", self._stop_reason)
             _terminate_group(process)

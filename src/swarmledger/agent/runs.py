@@ -7,9 +7,10 @@ The other files stay, because the trainer may have written its results into its 
 
 import contextlib
 import datetime
+import hashlib
 import os
 import secrets
-from collections.abc import Iterable
+import sys
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -36,6 +37,11 @@ class RunSpecification(msgspec.Struct, frozen=True):
     environment: dict[str, str]
     revoked_at: datetime.datetime | None
     """The code's last revocation before the start."""
+    hidden_paths: list[str] = []
+    visible_paths: list[str] = []
+    """The arguments of `create_isolated_command`."""
+    certificate_path: str | None = None
+    """The file of which the run has a copy."""
 
 
 class RunResult(msgspec.Struct, frozen=True):
@@ -56,7 +62,8 @@ class Run:
         self.lock_path = path / "lock"
         self.log_path = path.parents[1] / "trainer.log"
         self._specification_path, self._result_path = path / "run.json", path / "result.json"
-        self._stop_path, self._processes_path = path / "stop", path / "processes.json"
+        self._stop_path = path / "stop"
+        self._lock_limit = 2**62 + int.from_bytes(hashlib.sha256(bytes(path)).digest()[:7])
 
     @property
     def has_started(self) -> bool:
@@ -77,15 +84,14 @@ class Run:
             return self._stop_path.read_text(errors="replace").splitlines()[0]
         return "the agent has requested it"
 
-    def record_processes(self, processes: Iterable[psutil.Process]) -> None:
-        """Store those of `processes` that lack RUN_VARIABLE, so that they are found after the runner is killed."""
-        records = []
-        for process in processes:
-            with contextlib.suppress(psutil.Error):
-                if process.status() != psutil.STATUS_ZOMBIE and not self._has_variable(process):
-                    records.append((process.pid, process.create_time()))
-        if (records := sorted(records)) != self._read_process_records():
-            write_file(self._processes_path, msgspec.json.encode(records), overwrite=True)
+    def mark_process(self) -> None:
+        """Make `kill_processes` find every later descendant of this process, whatever its session and environment.
+
+        The mark is a value of RLIMIT_LOCKS. A process inherits it, and Linux has ignored that limit since 2.4.25.
+        """
+        if sys.platform == "linux":
+            with contextlib.suppress(psutil.AccessDenied):
+                psutil.Process().rlimit(psutil.RLIMIT_LOCKS, (self._lock_limit, self._lock_limit))
 
     def read_specification(self) -> RunSpecification | None:
         return _read_record(self._specification_path, RunSpecification)
@@ -105,10 +111,10 @@ class Run:
 
     def kill_processes(self) -> bool:
         """Send SIGKILL to this machine's other processes of the run, and return whether there were any."""
-        processes, records = set(), self._read_process_records()
+        processes = set()
         for process in psutil.process_iter():
             with contextlib.suppress(psutil.Error):
-                if self._has_variable(process) or (process.pid, process.create_time()) in records:
+                if self._is_marked(process):
                     processes |= {process, *process.children(recursive=True)}
         is_any_alive = False
         for process in processes - {psutil.Process()}:
@@ -118,17 +124,11 @@ class Run:
                     is_any_alive = True
         return is_any_alive
 
-    def _has_variable(self, process: psutil.Process) -> bool:
-        try:
-            return process.environ().get(RUN_VARIABLE) == str(self.path)
-        except psutil.AccessDenied:
-            return False
-
-    def _read_process_records(self) -> list[tuple[int, float]]:
-        """Return each process's ID and start time."""
-        with contextlib.suppress(OSError):
-            return _read_record(self._processes_path, list[tuple[int, float]]) or []
-        return []
+    def _is_marked(self, process: psutil.Process) -> bool:
+        with contextlib.suppress(psutil.AccessDenied):
+            if sys.platform == "linux" and process.rlimit(psutil.RLIMIT_LOCKS)[1] == self._lock_limit:
+                return True
+        return process.environ().get(RUN_VARIABLE) == str(self.path)
 
 
 def find_newest_run(study_directory: Path) -> Run | None:

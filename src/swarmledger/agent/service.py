@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 from swarmledger.agent.access import check_access_config, choose_url
 from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.launchers import create_launchers
+from swarmledger.agent.site_paths import check_isolation
 from swarmledger.agent.slots import assign_slots
 from swarmledger.agent.study import StudyTrainer
 from swarmledger.client.http import ApiConnection
@@ -65,13 +66,18 @@ class Agent:
         with attribute_errors(self._site.path / AGENT_CONFIG_NAME):
             check_access_config(self._site, self._config)
         if self._launcher_name != "slurm":
+            if self._config.hide_site_directory:
+                check_isolation(self._site.path)
             return
         if missing := [name for name in ("sbatch", "squeue", "scancel") if shutil.which(name) is None]:
             raise SwarmLedgerError(f"--launcher slurm needs {missing[0]}, which is not on PATH")
         if self._config.gpus:
             raise SwarmLedgerError(f"Slurm assigns the GPUs; replace gpus in {AGENT_CONFIG_NAME} with sbatch_options")
         if self._config.url is None and is_loopback_name(urlsplit(choose_url(self._site, True)).hostname or ""):
-            logger.warning("jobs on other nodes cannot reach the API; set api_listen, or url in %s", AGENT_CONFIG_NAME)
+            logger.warning(
+                "jobs on other nodes cannot reach the API; set api_listen and api_tls_certificate, or url in %s",
+                AGENT_CONFIG_NAME,
+            )
 
     @contextlib.contextmanager
     def _lock_directories(self) -> Iterator[None]:

@@ -7,11 +7,12 @@ import time
 from pathlib import Path
 from typing import Any
 
-from swarmledger.agent.access import grant_access, revoke_access, update_certificate_copy
+from swarmledger.agent.access import find_certificate_path, grant_access, revoke_access, update_certificate_copy
 from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.launchers import Launcher
 from swarmledger.agent.permission import CURRENT_STATES, ENDED_STATES, can_start_trainer, find_prohibition
 from swarmledger.agent.runs import KILL_TIMEOUT_SECONDS, RunResult, RunSpecification, create_run, find_newest_run
+from swarmledger.agent.site_paths import list_hidden_paths, list_visible_paths
 from swarmledger.agent.slots import SlotRequest
 from swarmledger.client.http import ApiConnection
 from swarmledger.code.approvals import ApprovalStore
@@ -104,7 +105,10 @@ class StudyTrainer:
         if status["state"] in CURRENT_STATES:
             self._record_status(status)
         if self._run and self.specification:
-            update_certificate_copy(self._root.path, self._run)
+            # The specification of an earlier release has no certificate_path.
+            path = self.specification.certificate_path or find_certificate_path(Site(self._root.path), AgentConfig())
+            if path is not None:
+                update_certificate_copy(Path(path), self._run)
 
     def handle_outage(self) -> None:
         """Call while the site's peer is unreachable."""
@@ -142,7 +146,19 @@ class StudyTrainer:
                 CODE_HASH_VARIABLE: code["hash"],
             }
             command = [*(options.command_prefix or ()), *code["command"]]
-            specification = RunSpecification(launcher_name, slot_index, code, command, environment, self._revoked_at)
+            root_path = self._root.path
+            certificate_path = find_certificate_path(Site(root_path), config)
+            specification = RunSpecification(
+                launcher_name,
+                slot_index,
+                code,
+                command,
+                environment,
+                self._revoked_at,
+                hidden_paths=list_hidden_paths(root_path) if config.hide_site_directory else [],
+                visible_paths=list_visible_paths(root_path, self._site_path, self._work_path),
+                certificate_path=None if certificate_path is None else str(certificate_path),
+            )
             run.write_specification(specification)
         except (SwarmLedgerError, OSError):
             self._failure_count += 1

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import resource
 import signal
 import sqlite3
@@ -15,7 +16,9 @@ from swarmledger.api.log_format import configure_logging
 from swarmledger.api.process_tuning import start_periodic_collection
 from swarmledger.api.server import RouteOverrides
 from swarmledger.api.supervisor import StudySupervisor
+from swarmledger.client.tls import check_plain_http_host
 from swarmledger.errors import RestartRequiredError, SwarmLedgerError
+from swarmledger.ledger.members import split_address
 from swarmledger.site.backups import record_site_path
 from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site
@@ -34,6 +37,9 @@ def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> Non
     if site.config.is_consortium_study:
         raise SwarmLedgerError(f"one process runs all studies of a site; run `swarmledger run {site.root_path}`")
     site.check_addresses()
+    if site.config.api_tls_certificate is None:
+        address = site.config.api_listen
+        check_plain_http_host(split_address(address)[0], os.environ, f"api_listen = {address!r} in peer.toml")
     if reason := find_fallback_reason():
         logger.info("TLS records are processed in Python, which slows links above 500 Mbit/s: %s", reason)
     with site.lock():

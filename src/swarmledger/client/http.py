@@ -21,7 +21,13 @@ from urllib.parse import urlsplit
 
 from swarmledger.channels import OPEN_PATH
 from swarmledger.client.handover import Channel, ChannelPool
-from swarmledger.client.tls import CA_FILE_VARIABLE, PinnedCertificate, TrustedAuthorities, Verification
+from swarmledger.client.tls import (
+    CA_FILE_VARIABLE,
+    PinnedCertificate,
+    TrustedAuthorities,
+    Verification,
+    check_plain_http_host,
+)
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import read_token, read_toml
 
@@ -94,6 +100,7 @@ class ApiConnection:
         address = parse_url(url.strip())
         if address is None:
             raise SwarmLedgerError(f"{URL_VARIABLE} must be http://HOST:PORT or https://HOST:PORT, got {url!r}")
+        check_url_encryption(url.strip(), environment)
         verification = None
         if urlsplit(url.strip()).scheme == "https":
             ca_file = environment.get(CA_FILE_VARIABLE)
@@ -270,6 +277,13 @@ def _has_begun(response: http.client.HTTPResponse, readable_stream: socket.socke
     finally:
         readable_stream.settimeout(timeout_seconds)
     return True
+
+
+def check_url_encryption(url: str, environment: Mapping[str, str]) -> None:
+    """`url` must be valid."""
+    if (parts := urlsplit(url)).scheme == "http":
+        host = parts.hostname or ""
+        check_plain_http_host(_LOOPBACK_BY_WILDCARD.get(host, host), environment, f"the host of {url}")
 
 
 def parse_url(url: str) -> tuple[str, int] | None:

@@ -28,7 +28,7 @@ _COMMENTS = {
     "name": "The member name, as in member.json.",
     "address": "What other members dial. A restart announces a changed value.",
     "listen": "Where this peer accepts other members. Without address and listen, it only dials out.",
-    "api_listen": "The HTTP API for trainers and commands. Without api_tls_certificate, it is not encrypted.",
+    "api_listen": "The HTTP API for trainers and commands. An address beyond loopback needs api_tls_certificate.",
     "api_tls_certificate": "The PEM certificate chain with which the API serves HTTPS.",
     "api_tls_key": "The unencrypted PEM key of api_tls_certificate.",
     "seeds": "Addresses of current members, for when the known addresses are outdated.",

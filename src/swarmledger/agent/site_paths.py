@@ -1,0 +1,56 @@
+"""Which of the site's files a trainer sees. `isolation.py` enforces it."""
+
+import contextlib
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from swarmledger.agent.isolation import create_isolated_command
+from swarmledger.channels import SOCKET_DIRECTORY_NAME
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.site import directory
+from swarmledger.site.directory import Site
+
+_PRIVATE_NAMES = (
+    directory.IDENTITY_KEY_NAME,
+    directory.API_TOKEN_NAME,
+    directory.READ_TOKEN_NAME,
+    directory.CONFIG_NAME,
+    directory.DATA_NAME,
+    directory.STUDIES_NAME,
+    directory.TOKENS_NAME,
+    directory.CODE_APPROVALS_NAME,
+)
+
+
+def list_hidden_paths(root_path: Path) -> list[str]:
+    """Return the site directory, the API's TLS key, and each private file that a link has moved out of the site."""
+    root = Site(root_path.resolve())
+    site_paths = [root.path, *root.studies_path.glob("*")]
+    paths = [*site_paths, *(path / name for path in site_paths for name in _PRIVATE_NAMES)]
+    real_paths = {Path(os.path.realpath(path)) for path in paths if path == root.path or path.is_symlink()}
+    if tls_paths := root.resolve_tls_paths():
+        real_paths.add(Path(os.path.realpath(tls_paths[1])))
+    return sorted(map(str, real_paths))
+
+
+def list_visible_paths(root_path: Path, site_path: Path, work_path: Path) -> list[str]:
+    """Return the study's `work_path` and sockets, and the operator's own directories, such as a virtual environment."""
+    socket_path = site_path / SOCKET_DIRECTORY_NAME
+    with contextlib.suppress(OSError):
+        socket_path.mkdir(mode=0o711, exist_ok=True)
+    real_root = root_path.resolve()
+    own_paths = [path for path in real_root.iterdir() if path.name not in _PRIVATE_NAMES and os.path.isdir(path)]
+    # The peer names its socket by a path that may lead through a link in the hidden studies/.
+    socket_paths = socket_path.resolve(), real_root / socket_path.relative_to(root_path)
+    return sorted({str(path) for path in (work_path.resolve(), *socket_paths, *own_paths)})
+
+
+def check_isolation(root_path: Path) -> None:
+    """Raise SwarmLedgerError if this machine cannot hide the site's files."""
+    visible_paths = list_visible_paths(root_path, root_path, root_path)
+    command = create_isolated_command([sys.executable, "-ISc", ""], list_hidden_paths(root_path), visible_paths)
+    result = subprocess.run(command, cwd="/", stdin=subprocess.DEVNULL, capture_output=True, errors="replace")
+    if result.returncode:
+        raise SwarmLedgerError(result.stderr.strip())

@@ -1,0 +1,142 @@
+"""A trainer sees none of the site's secrets, and no process of it outlives its run."""
+
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from swarmledger.agent.isolation import ISOLATION_EXIT_CODE, NOT_EXECUTABLE_EXIT_CODE, create_isolated_command
+from swarmledger.agent.site_paths import list_hidden_paths, list_visible_paths
+from swarmledger.site.creation import generate_site, write_site
+from tests.agent.studies import create_study, propose_code
+from tests.support.agents import is_process_alive
+from tests.support.cluster import wait_until
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def peer(create_cluster):
+    return create_cluster(1, close_early=True)[0]
+
+
+@pytest.fixture
+def site_path(tmp_path):
+    write_site(tmp_path / "site", generate_site("site", None))
+    return tmp_path / "site"
+
+
+def run_shell_script(peer, create_agent, code_directory, script, **config):
+    """Return the file `result` that the first run of `script` writes into its working directory, DATA_DIRECTORY."""
+    lines = 'cd "$DATA_DIRECTORY"', "mkdir started || exec sleep 600", script
+    (code_directory / "run.sh").write_text("\n".join(lines))
+    propose_code(peer, code_directory, "sh run.sh")
+    agent = create_agent(peer, environment={"SITE_PATH": str(peer.path)}, **config).start()
+    wait_until(lambda: "the trainer has ended" in agent.log_path.read_text(), "the end of the run")
+    return (agent.data_path / "result").read_text().strip()
+
+
+def create_shell_command(site_path, script):
+    visible_paths = list_visible_paths(site_path, site_path, site_path / "agent")
+    return create_isolated_command(["sh", "-c", script], list_hidden_paths(site_path), visible_paths)
+
+
+@pytest.mark.parametrize(("config", "expected"), [({}, 0), ({"hide_site_directory": False}, 4)])
+def test_shipped_code_cannot_read_the_site_key(peer, create_agent, code_directory, config, expected):
+    script = """
+        for root in "$SITE_PATH" "/proc/$PPID/root$SITE_PATH"; do
+            for name in identity.key api.token; do head -n 1 "$root/$name"; done
+        done > result
+    """.strip()
+    assert len(run_shell_script(peer, create_agent, code_directory, script, **config).splitlines()) == expected
+
+
+def test_trainer_of_a_consortium_has_shared_memory_and_no_study_token(create_consortium, create_agent, code_directory):
+    script_path = code_directory / "train.py"
+    script_path.write_text(
+        script_path.read_text().replace(
+            '    if "--end-early"',
+            """    paths = Path(os.environ["SITE_PATH"]).rglob("*")
+    names = sorted(path.name for path in paths if path.suffix in (".token", ".key"))
+    (data_directory / "new").write_text(f"{names} {'swarmledger-ring' in Path('/proc/self/maps').read_text()}")
+    (data_directory / "new").rename(data_directory / "result")
+    if "--end-early\"""",
+        )
+    )
+    consortium = create_consortium(1)
+    create_study(consortium, "study", code_directory)
+    agent = create_agent(consortium[0], environment={"SITE_PATH": str(consortium[0].path)}).start()
+    wait_until((agent.data_path / "result").exists, "the first update")
+    assert (agent.data_path / "result").read_text() == "['trainer.token'] True"
+
+
+def test_secrets_stay_hidden_behind_links_and_after_their_replacement(site_path, tmp_path):
+    (site_path / "identity.key").rename(tmp_path / "moved.key")
+    (site_path / "identity.key").symlink_to(tmp_path / "moved.key")
+    for name in ("tls", "scans", "agent"):
+        (site_path / name).mkdir()
+        (site_path / name / "file").write_text(f"{name}\n")
+    with (site_path / "peer.toml").open("a") as file:
+        file.write('api_tls_certificate = "tls/file"\napi_tls_key = "tls/file"\n')
+    (site_path / "self").symlink_to(".")
+    script = (
+        "echo started; read line; cat ../../moved.key ../*.token ../self/*.token ../*/file; touch ../new || echo no"
+    )
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(create_shell_command(site_path, script), cwd=site_path / "agent", **options) as process:
+        assert process.stdout.readline() == "started\n"
+        (site_path / "new.token").write_text("secret")
+        (site_path / "new.token").rename(site_path / "api.token")
+        assert process.communicate("\n")[0].split() == ["agent", "scans", "no"]
+
+
+def test_trainer_cannot_remove_the_mount(site_path):
+    command = create_shell_command(site_path, f"umount -l {site_path}; ls {site_path}")
+    assert subprocess.run(command, capture_output=True, text=True).stdout.split() == ["handover"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/usr/bin/python3"), reason="needs root and python3")
+@pytest.mark.parametrize("user_id", [0, 4711])
+def test_trainer_keeps_its_user_and_its_access_to_data(user_id):
+    """The file belongs to another user and to a supplementary group of the unprivileged one."""
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        (path := Path(directory)).chmod(0o755)
+        write_site(path / "site", generate_site("site", None))
+        os.chown(path / "site" / "identity.key", user_id, user_id)
+        (path / "scan").write_text("scan")
+        (path / "scan").chmod(0o640)
+        os.chown(path / "scan", 4712, 4713)
+        command = create_shell_command(path / "site", "id -u; cat scan site/identity.key")
+        command[0], command[3] = "/usr/bin/python3", shutil.copy(command[3], path)
+        options = {"user": user_id, "group": user_id, "extra_groups": [4713] if user_id else []}
+        result = subprocess.run(command, cwd=path, capture_output=True, text=True, **options)
+    assert result.stdout.split() == [str(user_id), "scan"], result.stderr
+
+
+def test_command_does_not_run_without_user_namespaces(site_path):
+    prefix = "unshare", "-Ur", "sh", "-c", 'echo 0 > /proc/sys/user/max_user_namespaces; exec "$@"', "sh"
+    result = subprocess.run([*prefix, *create_shell_command(site_path, "echo started")], capture_output=True, text=True)
+    assert (result.returncode, result.stdout) == (ISOLATION_EXIT_CODE, "") and "hide_site_directory" in result.stderr
+
+
+def test_missing_program_is_named(site_path):
+    command = create_isolated_command(["missing-program"], list_hidden_paths(site_path), [])
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == NOT_EXECUTABLE_EXIT_CODE and "cannot execute 'missing-program'" in result.stderr
+
+
+def test_new_detached_worker_ends_with_its_killed_runner(peer, create_agent, code_directory):
+    script = """
+        kill -STOP $PPID
+        setsid --fork env -i /bin/sh -c 'echo $$ > result; exec /bin/sleep 600'
+        until test -s result; do sleep 0.05; done
+        kill -KILL $PPID
+    """
+    worker_pid = int(run_shell_script(peer, create_agent, code_directory, script))
+    if is_alive := is_process_alive(worker_pid):
+        os.kill(worker_pid, signal.SIGKILL)
+    assert not is_alive
