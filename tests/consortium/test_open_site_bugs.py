@@ -77,19 +77,6 @@ def test_study_accepts_its_token_after_the_restore_of_an_earlier_proposal(create
     assert is_token_accepted(study[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member serves the entries of a deleted study")
-def test_member_that_was_offline_until_the_deletion_gets_the_whole_ledger(create_consortium):
-    consortium = create_consortium(3)
-    study = create_replicated_study(consortium, max_rounds=1, min_updates=2)
-    consortium[2].stop()
-    merge_updates(study, study[:2])
-    delete_study(consortium, study[:2])
-    consortium[2].start()
-    wait_for_study_state(consortium, consortium[2], "deleted")
-    first, last = (run_json_command("log", study[index].path)["entries"] for index in (0, 2))
-    assert len(last) == len(first)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy's endpoint opens first, with the same token")
 def test_copy_of_a_study_directory_does_not_stop_the_study(create_consortium):
     consortium = create_consortium(1)

@@ -238,7 +238,6 @@ def test_extended_study_leaves_the_reserved_disk_space_of_another(run_script):
     run_script(run_steps)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new disk installs no deleted study")
 def test_new_disk_recovers_the_ledger_of_a_deleted_study(run_script):
     async def run_steps(scenario):
         sites = scenario.operators.members
@@ -255,5 +254,7 @@ def test_new_disk_recovers_the_ledger_of_a_deleted_study(run_script):
         path = restart_without_study(scenario, sites[0])
         await asyncio.sleep(60)
         assert path in sites[0].disks and sites[0].disks[path].database
+        first, second = (machine.supervisor.runners[NAME].deleted_ledger.state for machine in sites[:2])
+        assert first.is_finished and first.position == second.position
 
     run_script(run_steps)

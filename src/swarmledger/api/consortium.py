@@ -195,7 +195,7 @@ async def check_status(request: web.Request) -> web.Response:
     Monitoring resumes no finished study, so it gets their last warnings here.
     """
     supervisor, status = request.app[SUPERVISOR], _decode_response(await status_check.check_status(request))
-    alerts = [] if "max_age_seconds" in request.query else await supervisor.check_ended_studies()
+    alerts = await supervisor.check_ended_studies(is_deleted_only="max_age_seconds" in request.query)
     warnings = status["warnings"] + [alert.message for alert in supervisor.find_site_warnings() + alerts]
     return create_json_response(status | {"warnings": warnings, "studies": supervisor.describe_studies()})
 

@@ -26,6 +26,7 @@ from swarmledger.api.warnings.alert import Alert
 from swarmledger.api.warnings.erasure import omit_final_notes
 from swarmledger.consortium.budget import Reservation, SiteBudget, StudyDisk, StudyUsage, estimate_reservation
 from swarmledger.consortium.consent import get_catalog, submit_operation
+from swarmledger.consortium.deleted_ledgers import DeletedLedger
 from swarmledger.consortium.first_sums import (
     FirstSum,
     check_late_secure_aggregation,
@@ -38,16 +39,17 @@ from swarmledger.files import encode_json, sync_directory, write_file
 from swarmledger.ledger.commands.studies import iterate_studies
 from swarmledger.ledger.commands.study_records import RecordFinish, StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.history import History
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import has_own_records
+from swarmledger.peer.queries import has_left_study, has_own_records
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol.model_copy_count import CopyId, decode_missing_rounds
 from swarmledger.protocol.requests import ResumeRequest
 from swarmledger.runtime.tasks import Signal
 from swarmledger.site.directory import DELETED_NAME, RESTORED_NAME, SUSPENSION_NAME, Site
 from swarmledger.site.model_file import ModelFile
-from swarmledger.site.studies import delete_models
+from swarmledger.site.studies import delete_models, record_final_decisions
 from swarmledger.storage.models import ModelFiles, create_layout, get_model_name
 
 logger = logging.getLogger(__name__)
@@ -87,13 +89,15 @@ class StudyRunner:
         """This reads the study's files, and opens its endpoint until `stop`."""
         self.site, self.name = site, site.path.name
         self.peer: Peer | None = None
+        self.deleted_ledger: DeletedLedger | None = None
+        """Set once a deleted study's database has been read."""
         self._find_history = find_history
         self._host, self._root, self._budget, self._usage = host, root, budget, usage
         self._summary = _read_suspension(site) or StudySummary(None, "proposed")
         self._is_suspended = self._summary.study_id is not None
         self._is_founded = site.genesis_path.exists()
         self._is_deleted = (site.path / DELETED_NAME).exists()
-        self.is_checked = self._is_deleted or not self._is_suspended
+        self.is_checked = not (self._is_deleted or self._is_suspended)
         """False while the summary is from before this process's start."""
         self.scrub_seconds = 0.0
         """How long a running peer's scrub takes for the copies that the last one here has read."""
@@ -116,6 +120,10 @@ class StudyRunner:
     @property
     def has_failed(self) -> bool:
         return self._error is not None
+
+    @property
+    def is_deleted(self) -> bool:
+        return self._is_deleted
 
     @property
     def is_suspended(self) -> bool:
@@ -194,15 +202,35 @@ class StudyRunner:
         if self.peer is not None:
             state, round_number = get_peer_state(self.peer), self.peer.history.state.round
             return msgspec.structs.replace(summary, state=state, committed_round=round_number)
-        if self._is_deleted or self._error:
-            return msgspec.structs.replace(summary, state="deleted" if self._is_deleted else "failed")
+        if self._is_deleted:
+            return msgspec.structs.replace(summary, state="recovering" if self._lacks_final_records() else "deleted")
+        if self._error:
+            return msgspec.structs.replace(summary, state="failed")
         is_starting = self._is_founded and summary.state == "proposed"
         return msgspec.structs.replace(summary, state="recovering") if is_starting else summary
+
+    def _find_own_deletion(self) -> StudyRecord | None:
+        """Return the deleted study's record, if the other members serve its ledger to this site."""
+        if (found := self.find_study()) is None or has_left_study(self._root):
+            return None
+        study = found[0].studies[found[1]]
+        return study if study.is_deleted and self._root.key in study.final_keys else None
+
+    def _lacks_final_records(self) -> bool:
+        if (ledger := self.deleted_ledger) is None:
+            return True
+        return (study := self._find_own_deletion()) is not None and not ledger.is_complete(study)
 
     def find_warnings(self) -> list[Alert]:
         """A passive peer may not hear the members, so it has the warnings of its last suspension."""
         if self._error:
             return [Alert("study_failed", f"it has stopped and will be restarted: {self._error}")]
+        if self.deleted_ledger is not None and self._lacks_final_records():
+            message = (
+                f"it is deleted, and this site has its ledger only up to round {self.deleted_ledger.state.round}; "
+                "another of its members must be online with a release after 0.5.0"
+            )
+            return [Alert("study_failed", message)]
         alerts = [] if self._is_deleted else list(self._summary.warnings)
         if self.peer is not None and not self.peer.links.is_passive:
             alerts = find_warnings(create_view(self.peer))
@@ -252,6 +280,13 @@ class StudyRunner:
         finally:
             self._changed.notify()
 
+    @contextlib.asynccontextmanager
+    async def _lock_directory(self) -> AsyncIterator[None]:
+        async with self._lock_database():
+            with contextlib.ExitStack() as stack:
+                await asyncio.to_thread(stack.enter_context, self.site.lock())
+                yield
+
     async def _run_with_restarts(self) -> None:
         STUDY_NAME.set(self.name)
         min_delay_seconds, max_delay_seconds = _RESTART_DELAY_RANGE_SECONDS
@@ -260,14 +295,11 @@ class StudyRunner:
             await self._changed.wait_until(lambda: self._is_deleted or (self._is_founded and not self._is_suspended))
             started_at = self._root.now
             try:
-                async with self._lock_database():
-                    if self._is_deleted:
-                        self.is_checked = True
-                        await asyncio.to_thread(self._delete_models)
-                        return
-                    with contextlib.ExitStack() as stack:
-                        await asyncio.to_thread(stack.enter_context, self.site.lock())
-                        await self._run_peer()
+                if self._is_deleted:
+                    await self._run_deleted_study()
+                    return
+                async with self._lock_directory():
+                    await self._run_peer()
             except Exception as error:
                 if self._root.now > started_at + max_delay_seconds:
                     delay_seconds = min_delay_seconds
@@ -277,6 +309,23 @@ class StudyRunner:
                 self._changed.notify()
                 await asyncio.sleep(delay_seconds)
                 delay_seconds = min(2 * delay_seconds, max_delay_seconds)
+
+    async def _run_deleted_study(self) -> None:
+        """Delete the models, and return once the ledger is complete."""
+        self.deleted_ledger = None
+        async with self._lock_directory():
+            await asyncio.to_thread(self._delete_models)
+            genesis = await asyncio.to_thread(self._read_genesis)
+            disk = await asyncio.to_thread(self._open_disk, genesis)
+        ledger = DeletedLedger(self._root, genesis, disk, self._lock_directory)
+        await ledger.load_state()
+        self.deleted_ledger, self._error, self.is_checked = ledger, None, True
+        self._summary.committed_round = ledger.state.round
+        await self._changed.wait_until(self._find_own_deletion)
+        if (study := self._find_own_deletion()) is not None:
+            await asyncio.to_thread(record_final_decisions, self.site.path, study.decision_count)
+            await ledger.fetch_records(study)
+            self._summary.committed_round = ledger.state.round
 
     async def _run_peer(self) -> None:
         """Return once the study is suspended or deleted."""
@@ -314,16 +363,23 @@ class StudyRunner:
 
     def _open_directory(self) -> tuple[StudyDisk, bool]:
         """Return the disk, and whether it was restored."""
+        genesis = self._read_genesis()
+        self._remove_file(SUSPENSION_NAME)
+        self.site.sync_files()
+        return self._open_disk(genesis), (self.site.path / RESTORED_NAME).exists()
+
+    def _read_genesis(self) -> Genesis:
         site, genesis = self.site, self.site.read_genesis()
         if genesis.origin is None or genesis.origin.consortium_id != self._root.history.state.study_id:
             raise SwarmLedgerError(f"{site.path} holds no study of this consortium; move it to another directory")
         if genesis.settings.name != self.name:
             raise SwarmLedgerError(f"{site.path} holds the study {genesis.settings.name!r}; give it that name")
         self._summary.study_id = hash_value(genesis).hex()
-        self._remove_file(SUSPENSION_NAME)
-        site.sync_files()
-        model_bytes = create_layout(genesis).file_size
-        disk = StudyDisk(
+        return genesis
+
+    def _open_disk(self, genesis: Genesis) -> StudyDisk:
+        site, model_bytes = self.site, create_layout(genesis).file_size
+        return StudyDisk(
             site.data_path,
             self._budget,
             self._usage,
@@ -331,7 +387,6 @@ class StudyRunner:
             self._host.local_peer_count,
             site.resolve_vote_witness(),
         )
-        return disk, (site.path / RESTORED_NAME).exists()
 
     async def _copy_initial_model(self, disk: StudyDisk) -> None:
         """The proposer's link would otherwise carry the model once per study and site.
@@ -469,9 +524,8 @@ class StudyRunner:
             sync_directory(self.site.path)
 
     def _delete_models(self) -> None:
-        with self.site.lock():
-            self._usage.used_bytes -= min(delete_models(self.site.path), self._usage.used_bytes)
-        self._usage.reservation, self._error = Reservation(), None
+        self._usage.used_bytes -= min(delete_models(self.site.path), self._usage.used_bytes)
+        self._usage.reservation = Reservation()
 
 
 def _read_suspension(site: Site) -> StudySummary | None:

@@ -27,6 +27,7 @@ from swarmledger.consortium.consent import (
     is_invitation_open,
     list_unshared_proposals,
 )
+from swarmledger.consortium.deleted_ledgers import is_ledger_lost
 from swarmledger.consortium.drafts import DraftStore
 from swarmledger.consortium.extensions import Invitee, list_pending_invitees, set_extension_approval
 from swarmledger.consortium.first_sums import FirstSum, read_first_sum
@@ -38,15 +39,24 @@ from swarmledger.ledger.commands.studies import compute_deletion_id, find_propos
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.history import History
+from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_left_study
-from swarmledger.protocol.requests import AdmissionRequest, AdmissionState, ConsortiumRequest, DraftRequest
+from swarmledger.protocol.requests import (
+    AdmissionRequest,
+    AdmissionState,
+    ConsortiumRequest,
+    DeletedLedgerReply,
+    DeletedLedgerRequest,
+    DraftRequest,
+)
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.site import studies
 from swarmledger.site.directory import DRAFT_NAME, SUSPENSION_NAME, Site, read_genesis
 from swarmledger.text import format_change, format_list
 from swarmledger.transport.frames import Hello
+from swarmledger.transport.rpc import RpcError
 
 logger = logging.getLogger(__name__)
 
@@ -68,6 +78,8 @@ class StudySupervisor:
         self._errors: dict[str, str] = {}
         """Why a study has no complete directory or no runner."""
         self._founded_names: set[str] = set()
+        self._lost_names: set[str] = set()
+        """The deleted studies without a directory here whose ledgers no other member has."""
         self._changed = Signal()
 
     @contextlib.asynccontextmanager
@@ -175,15 +187,23 @@ class StudySupervisor:
             for alert in self.runners[name].find_warnings()
         ]
 
-    async def check_ended_studies(self) -> list[Alert]:
-        """Return the warnings of the studies that have finished, or have removed this site."""
+    async def check_ended_studies(self, *, is_deleted_only: bool) -> list[Alert]:
+        """Return the warnings of the studies that have finished, are deleted, or have removed this site."""
         deadline = self.root.now + _CHECK_TIMEOUT_SECONDS
-        while names := sorted(name for name, runner in self.runners.items() if not runner.is_checked):
+
+        def list_runners() -> list[StudyRunner]:
+            return [runner for runner in self.runners.values() if runner.is_deleted or not is_deleted_only]
+
+        while names := sorted(runner.name for runner in list_runners() if not runner.is_checked):
             if self.root.now > deadline:
                 message = f"these studies have not run since the peer's start: {format_list(names)}; repeat the check"
                 return [Alert("not_voting", message, names)]
             await asyncio.sleep(_BUSY_POLL_SECONDS)
-        names = [name for name, runner in self.runners.items() if runner.get_summary().state in ("finished", "removed")]
+        names = [
+            item.name
+            for item in list_runners()
+            if item.is_deleted or item.get_summary().state in ("finished", "removed")
+        ]
         return omit_final_notes(self.find_study_warnings(names))
 
     def _find_history(self, name: str) -> History | None:
@@ -194,13 +214,25 @@ class StudySupervisor:
         runner = self.runners.get(path.name)
         return await (runner.read_first_sum() if runner else asyncio.to_thread(read_first_sum, path))
 
-    async def _serve_request(self, source: Key, request: ConsortiumRequest) -> bytes:
+    async def _serve_request(self, source: Key, request: ConsortiumRequest) -> object:
         if isinstance(request, DraftRequest):
             return await self.drafts.serve_draft(source, request)
+        if isinstance(request, DeletedLedgerRequest):
+            return await self._serve_deleted_ledger(source, request)
         if isinstance(request, AdmissionRequest):
             return bytes(self._list_admission_states(source, request.proposal_id))
         self._handle_hello(source, Hello(0, request.study_id))
         return b""
+
+    async def _serve_deleted_ledger(self, key: Key, request: DeletedLedgerRequest) -> DeletedLedgerReply:
+        for _, _, study in iterate_studies(get_catalog(self.root)):
+            if study.study_id == request.study_id and study.is_deleted and key in study.final_keys:
+                runner = self.runners.get(study.name)
+                if runner is None and study.name not in self._founded_names:
+                    return DeletedLedgerReply(Segment(), is_finished=False)
+                if runner and (ledger := runner.deleted_ledger) and ledger.state.study_id == study.study_id:
+                    return await ledger.serve_request(request)
+        raise RpcError("this site has opened no such deleted study of which the key is a member")
 
     def _list_admission_states(self, key: Key, proposal_id: bytes) -> list[AdmissionState]:
         if (proposal := find_proposal(get_catalog(self.root), proposal_id)) is None or not proposal.is_invited(key):
@@ -268,6 +300,10 @@ class StudySupervisor:
         for proposal, index, study in iterate_studies(get_catalog(self.root)):
             if runner := self.runners.get(study.name):
                 runner.handle_record(proposal, study)
+            if study.is_deleted and self.root.key in study.final_keys:
+                is_lost = study.name not in self._founded_names and await is_ledger_lost(self.root, study)
+                if is_lost is not None:
+                    (self._lost_names.add if is_lost else self._lost_names.discard)(study.name)
             if self._is_participant(proposal, study):
                 expected_names.add(study.name)
                 if study.study_id and study.name not in self._founded_names:
@@ -287,7 +323,8 @@ class StudySupervisor:
         key = self.root.key
         is_member = not study.final_keys or key in study.final_keys
         has_consent = proposal.find_consent(key) or (proposal.is_founder(key) and study.name in self.runners)
-        return is_member and not study.is_deleted and bool(has_consent)
+        is_unavailable = study.is_deleted and (study.name in self._lost_names or has_left_study(self.root))
+        return is_member and not is_unavailable and bool(has_consent)
 
     async def _install_study(self, proposal: StudyProposal, index: int) -> None:
         study = proposal.studies[index]
@@ -306,7 +343,8 @@ class StudySupervisor:
         if (study_id := hash_value(genesis)) != (recorded_id := proposal.studies[index].study_id):
             raise SwarmLedgerError(f"its genesis has the hash {study_id.hex()}, and the ledger has {recorded_id.hex()}")
         first_consent = next(consent for consent in proposal.consents if consent.key == self.root.key)
-        studies.install_genesis(self.site, draft.content, genesis, first_consent.incarnations[index])
+        incarnation, is_deleted = first_consent.incarnations[index], proposal.studies[index].is_deleted
+        studies.install_genesis(self.site, draft.content, genesis, incarnation, is_deleted=is_deleted)
 
     async def _remove_directories(self, names: set[str]) -> None:
         """Remove those of ended proposals and failed requests, once no consent for them can commit any more."""

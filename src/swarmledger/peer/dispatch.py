@@ -19,7 +19,7 @@ from swarmledger.protocol.requests import (
 )
 from swarmledger.transport.rpc import RpcError
 
-ConsortiumHandler = Callable[[Key, ConsortiumRequest], Awaitable[bytes]]
+ConsortiumHandler = Callable[[Key, ConsortiumRequest], Awaitable[object]]
 
 
 @dataclasses.dataclass(frozen=True)

@@ -152,7 +152,7 @@ class Driver:
             last_round, fork = min(last_round, removal_round), None
         if request.decision_count is not None:
             known_count = request.decision_count if first_round == last_round + 1 else 0
-            decisions = _limit_decisions(decisions[known_count:], max_bytes or tuning.MAX_ENTRY_REPLY_BYTES)
+            decisions = limit_decisions(decisions[known_count:], max_bytes or tuning.MAX_ENTRY_REPLY_BYTES)
         if not history.is_complete and first_round < (gap_end := history.first_round):
             stored_round = await self._context.runtime.run_blocking(lambda: self._database.find_previous_round(gap_end))
             if first_round > stored_round:
@@ -298,7 +298,7 @@ def _require_supported_format(write: Write) -> None:
             )
 
 
-def _limit_decisions(decisions: tuple[CommittedDecision, ...], max_bytes: int) -> tuple[CommittedDecision, ...]:
+def limit_decisions(decisions: tuple[CommittedDecision, ...], max_bytes: int) -> tuple[CommittedDecision, ...]:
     """Return the first ones, up to that with which their size reaches `max_bytes`."""
     for index, committed in enumerate(decisions):
         if (max_bytes := max_bytes - len(encode_value(committed))) <= 0:

@@ -9,6 +9,7 @@ from swarmledger.ledger.entry import (
     CommittedEntry,
     Decision,
     Entry,
+    Position,
 )
 from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.shared_files import FileId
@@ -100,7 +101,21 @@ class AdmissionRequest(Record, frozen=True, tag=75):
     proposal_id: bytes
 
 
-ConsortiumRequest = DraftRequest | ResumeRequest | AdmissionRequest
+class DeletedLedgerRequest(Record, frozen=True, tag=77):
+    """Asks for the records of a deleted study from `position` on. Release 0.5.0 refuses it."""
+
+    study_id: bytes
+    position: Position
+
+
+class DeletedLedgerReply(Record, frozen=True):
+    """`segment` is empty only if the receiver has no such record. `is_finished` describes its whole ledger."""
+
+    segment: Segment
+    is_finished: bool
+
+
+ConsortiumRequest = DraftRequest | ResumeRequest | AdmissionRequest | DeletedLedgerRequest
 
 
 class ModelCopiesRequest(Record, frozen=True, tag=40):

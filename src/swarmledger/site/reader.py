@@ -20,7 +20,7 @@ from swarmledger.ledger.segment import Fork
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, apply_decision
 from swarmledger.ledger.views import describe_entry, describe_genesis
-from swarmledger.site.directory import Site
+from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.storage.data_directory import (
     APPROVALS_PREFIX,
     EVALUATION_PREFIX,
@@ -108,6 +108,8 @@ class SiteReader:
                 self.database_error = _NO_LEDGER_ERROR
             elif (is_original and lacks_last_vote(self.disk, self._database)) or (loss and loss.is_damaged):
                 self.database_error = LOST_VOTE_ERROR
+            elif self._lacks_final_records():
+                self.database_error = "the study is deleted, and this site lacks the last records of its ledger"
         except CorruptDatabaseError as error:
             self.database_error = str(error)
             if self._database is None:
@@ -117,6 +119,16 @@ class SiteReader:
             self._load_intact_prefix()
         except sqlite3.Error as error:
             raise SwarmLedgerError(f"cannot read the database in {site.data_path}: {error}") from error
+
+    def _lacks_final_records(self) -> bool:
+        """See `record_final_decisions`. The file is empty at a former member, and after a deletion by release 0.5.0."""
+        try:
+            content, state = (self.site.path / DELETED_NAME).read_bytes(), self.history.state
+        except FileNotFoundError:
+            return False
+        if content.isdigit():
+            return not state.is_finished or len(self.decisions) < int(content)
+        return not state.is_finished and self.stored_key in state.members.keys
 
     def _read_pending_records(self, database: Database, decisions: tuple[CommittedDecision, ...]) -> None:
         """`decisions` were read before the entries, so a running peer may have replaced them with one."""

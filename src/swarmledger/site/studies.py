@@ -95,7 +95,9 @@ def prepare_consent(site: Site, name: str, draft_content: bytes) -> bytes:
     return read_json(path / directory.MEMBER_NAME, parse_member).incarnation
 
 
-def install_genesis(site: Site, draft_content: bytes, genesis: Genesis, incarnation: bytes) -> None:
+def install_genesis(
+    site: Site, draft_content: bytes, genesis: Genesis, incarnation: bytes, *, is_deleted: bool = False
+) -> None:
     """Complete a founded study's directory. `incarnation` is that of the site's first recorded consent.
 
     This creates no data directory: one that replaces a lost disk must start as an untrusted voter.
@@ -104,6 +106,8 @@ def install_genesis(site: Site, draft_content: bytes, genesis: Genesis, incarnat
     if has_genesis(path) and directory.read_genesis(path / directory.GENESIS_NAME) != genesis:
         raise SwarmLedgerError(f"{path} holds another study; move it out of {site.studies_path}")
     _write_draft(site, path, draft_content)
+    if is_deleted:
+        _mark_deleted(path)
     if not (path / directory.MEMBER_NAME).exists():
         _write_member(site, path)
     if not has_genesis(path):
@@ -152,8 +156,7 @@ def mark_restored(path: Path) -> None:
 
 def delete_models(path: Path) -> int:
     """Return the freed bytes. The marker is first, so that `verify` never takes a deleted model for a lost one."""
-    if not (path / directory.DELETED_NAME).exists():
-        write_file(path / directory.DELETED_NAME, b"")
+    _mark_deleted(path)
     byte_count, patterns = 0, list(MODEL_PATTERNS)
     if any((path / directory.DATA_NAME / shared_files.DIRECTORY).glob("*")):
         with SiteReader(Site(path)) as reader:
@@ -164,6 +167,18 @@ def delete_models(path: Path) -> int:
             byte_count += file_path.stat().st_size
             file_path.unlink()
     return byte_count
+
+
+def record_final_decisions(path: Path, decision_count: int) -> None:
+    """Tell offline commands that this site's ledger needs the finish, and `decision_count` decisions after that."""
+    if (path / directory.DELETED_NAME).read_bytes() != (content := str(decision_count).encode()):
+        write_file(path / directory.DELETED_NAME, content, overwrite=True)
+
+
+def _mark_deleted(path: Path) -> None:
+    """An empty file needs no block of a full disk."""
+    if not (path / directory.DELETED_NAME).exists():
+        write_file(path / directory.DELETED_NAME, b"")
 
 
 def _write_draft(site: Site, path: Path, draft_content: bytes) -> None:
