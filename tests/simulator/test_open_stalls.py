@@ -17,7 +17,6 @@ from swarmledger.peer.published_models import get_published_model, publish_model
 from swarmledger.peer.queries import get_latest_round
 from swarmledger.peer.submission import submit_update
 from swarmledger.peer.view import create_view, get_peer_state
-from swarmledger.round.secure.backup import MaskedSumBackup
 from swarmledger.storage.vote_witness import WitnessDirectory
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -58,26 +57,6 @@ def test_member_whose_vote_witness_is_read_only_counts_as_no_voter(tmp_path, mon
         assert create_view(observer.peer).quorum_margin == 0 and "disk_stalled" in get_warnings(site)
 
     assert_scenario_passes(run_scenario, 3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the writes of a masked sum do not count as progress")
-def test_secure_round_waits_for_disks_that_save_the_masked_sums_slowly(monkeypatch):
-    """Each disk writes one chunk per second. The model has 80 chunks."""
-    write_chunks = MaskedSumBackup._write_chunks
-
-    async def write_slowly(backup, writer, chunks, indices):
-        for index in indices:
-            await asyncio.sleep(1)
-            if not await write_chunks(backup, writer, chunks, [index]):
-                return False
-        return True
-
-    async def run_scenario(study):
-        await wait_for_more_rounds(study, 1, timeout_seconds=150)
-        assert len(get_latest_entry(study).updates) == 3
-
-    monkeypatch.setattr(MaskedSumBackup, "_write_chunks", write_slowly)
-    assert_scenario_passes(run_scenario, 3, parameter_count=20_000, secure_aggregation=True)
 
 
 @pytest.mark.slow

@@ -1,7 +1,7 @@
 """What differs between a plain and a masked round, and the plain implementation. round/secure/ has the masked one."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from typing import Protocol
 
 from swarmledger.ledger.entry import UpdateHeader
@@ -69,6 +69,9 @@ class Aggregation(Protocol):
 
     def list_incomplete_sites(self) -> list[Key]:
         """Return the listed sites from which this peer lacks anything other than chunks."""
+
+    def list_chunk_counts(self) -> Iterable[tuple[Hashable, int]]:
+        """Return the counters of `ProgressMarks` for the aggregation's own writes."""
 
     def prepare_round(self, expected_sizes: BufferSizes) -> BufferSizes:
         """Start the work that can be done while the site trains, and return the buffer sizes to prepare."""
@@ -138,6 +141,9 @@ class PlainAggregation:
 
     def list_incomplete_sites(self) -> list[Key]:
         return []
+
+    def list_chunk_counts(self) -> Iterable[tuple[Hashable, int]]:
+        return ()
 
     def prepare_round(self, expected_sizes: BufferSizes) -> BufferSizes:
         return expected_sizes

@@ -124,9 +124,10 @@ class RoundSession:
         return await self._aggregation.serve_seeds(source, request, timeout_seconds)
 
     def count_processed_chunks(self, catch_up: Download | None) -> int:
-        """Return the high-water mark of the chunks that this peer has fetched or hashed in this round."""
+        """Return the high-water mark of the chunks that this peer has fetched, hashed or saved in this round."""
         self._marks.record_counts((key, spec.chunks.chunk_count) for key, spec in self._inputs.fetch_specs.items())
         self._marks.record_counts(self.gather.list_chunk_counts())
+        self._marks.record_counts(self._aggregation.list_chunk_counts())
         if catch_up is not None:
             self._marks.record_counts([(catch_up.target, catch_up.received_chunk_count + catch_up.hashed_chunk_count)])
         return self._marks.total

@@ -16,6 +16,7 @@ from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.ranges import write_ranges
+from swarmledger.tuning import WRITEBACK_WINDOW_BYTES
 
 _DIRECTORY = "masked"
 _HEX_BYTE = "[0-9a-f]{2}"
@@ -40,6 +41,13 @@ class MaskedSumWriter:
         self._final_name = final_name
         self.file = disk.open_file(partial_name, create=True)
         self._offset = 0
+        self._written_offset = 0
+        """The bytes before it have been written to the disk."""
+
+    @property
+    def has_pending_window(self) -> bool:
+        """Whether `finish_file` could wait for more than one window."""
+        return self._offset - self._written_offset > WRITEBACK_WINDOW_BYTES
 
     def append_records(self, records: Iterable[tuple[Buffer, bytes]]) -> list[int]:
         """Write each (data, digest), and return the offsets of the data.
@@ -55,6 +63,11 @@ class MaskedSumWriter:
         write_ranges(self.file, ranges)
         self.file.start_writeback(start_offset, self._offset - start_offset)
         return [offset for offset, _ in ranges[1::2]]
+
+    def finish_window(self) -> None:
+        """Wait for the writeback of the next window. Unlike one fsync, a sequence of these shows its progress."""
+        self.file.finish_writeback(self._written_offset, WRITEBACK_WINDOW_BYTES)
+        self._written_offset += WRITEBACK_WINDOW_BYTES
 
     def finish_file(self) -> None:
         self.file.sync()

@@ -7,6 +7,8 @@
 | Reduce | Owners add the masked chunks, and copy and save the sums. After the decision they unmask them |
 """
 
+from collections.abc import Hashable, Iterable
+
 import msgspec
 from nacl.public import PrivateKey
 
@@ -149,6 +151,9 @@ class MaskedAggregation:
         """An update has not arrived until its shares have."""
         listed_sites = self._reducer.listed_sites if self._reducer else {}
         return [key for object_id, key in listed_sites.items() if object_id not in self._seeds.held]
+
+    def list_chunk_counts(self) -> Iterable[tuple[Hashable, int]]:
+        return self._backup.list_chunk_counts()
 
     def prepare_round(self, expected_sizes: BufferSizes) -> BufferSizes:
         """This site's update is staged without loss. The delta of a typical step has a third of its size."""

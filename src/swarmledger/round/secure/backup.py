@@ -3,7 +3,7 @@
 import functools
 import itertools
 import logging
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Hashable, Iterable, Iterator
 
 from swarmledger import tuning
 from swarmledger.merge.manifest import hash_chunk
@@ -35,6 +35,9 @@ class MaskedSumBackup:
         self._plan_id = b""
         self._is_save_outdated = False
         """Whether the plan has changed since the running save began."""
+        self._progress_id = b""
+        self._progress_count = 0
+        """The chunks that the save of the plan `_progress_id` has appended, plus the windows that are on the disk."""
         self._file_plan_ids: list[bytes] = []
         """The plans that may have a file, the oldest first."""
         self._save_job = services.context.create_job()
@@ -54,6 +57,10 @@ class MaskedSumBackup:
             self._is_save_outdated = False
             self._save_job.start(self._save_file(plan_id, header))
 
+    def list_chunk_counts(self) -> Iterator[tuple[Hashable, int]]:
+        """Yield the save's counter of `ProgressMarks`, because a disk may need longer than a stall's timeout."""
+        yield (MaskedSumBackup, self._progress_id), self._progress_count
+
     def close(self, *, is_committed: bool) -> None:
         for job in (self._save_job, self._restore_job):
             job.cancel()
@@ -62,6 +69,7 @@ class MaskedSumBackup:
 
     async def _save_file(self, plan_id: bytes, header: MaskedSumHeader) -> None:
         chunks = self._inputs.get_chunks(header.sum_id)
+        self._progress_id, self._progress_count = plan_id, 0
         try:
             writer = await self._run_blocking(functools.partial(self._files.create_writer, plan_id, header))
             if not await self._write_chunks(writer, chunks, header.indices):
@@ -72,6 +80,9 @@ class MaskedSumBackup:
                 oldest_plan_id = self._file_plan_ids.pop(0)
                 self.saved_plan_ids.discard(oldest_plan_id)
                 await self._run_blocking(functools.partial(self._files.remove_plan, oldest_plan_id))
+            while writer.has_pending_window:
+                await self._run_blocking(writer.finish_window)
+                self._progress_count += 1
             await self._run_blocking(writer.finish_file)
         except OSError as error:
             logger.warning("the round's shares and masked sums are held only in memory: %s", error)
@@ -88,6 +99,7 @@ class MaskedSumBackup:
             if self._is_save_outdated:
                 return False
             await self._run_blocking(functools.partial(_append_chunks, writer, chunks, batch))
+            self._progress_count += len(batch)
         return True
 
     async def _restore_files(self) -> None:
