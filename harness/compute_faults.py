@@ -18,8 +18,10 @@ import numpy as np
 from swarmledger.cli.main import main
 from swarmledger.merge import native
 from swarmledger.merge.codecs import Codec
+from swarmledger.merge.codecs.batch_encoder import EncodingBatch
 from swarmledger.merge.codecs.lossless import LosslessCodec
 from swarmledger.merge.codecs.quantized import QuantizedCodec
+from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunk
 from swarmledger.merge.ring.codec import RingCodec
 from swarmledger.merge.ring.payloads import PayloadEncoding
 from swarmledger.merge.ring.rotation import RunDecoding
@@ -114,6 +116,25 @@ class ComputeFaults:
         after("sum_kernel", native.kernels, "decode_runs", _negate_differences)
         after("encoding_kernel", native.kernels, "encode_payloads", _change_payloads)
         after("encoding_kernel", native.kernels, "run_calls", _change_encodings)
+        if native.HAS_BATCH_DIGESTS:
+            self._patch_batch_encoder()
+
+    def _patch_batch_encoder(self) -> None:
+        """A submission's call has its first run, the self-test and its second run."""
+        encode_batches = native.kernels.encode_batches
+
+        def encode_with_faults(batches: tuple[EncodingBatch, ...]) -> list[Any]:
+            if self._take_fault("shared_encoding"):
+                batches = tuple(batch._replace(chunks=(batch.bases[0], *batch.chunks[1:])) for batch in batches)
+            if self._take_fault("encoding_kernel"):
+                results = encode_batches(tuple(batch._replace(with_outputs=True) for batch in batches))
+                return [_change_first_output(result, _flip_middle_bit) for result in results]
+            results = encode_batches(batches)
+            if batches[0].with_outputs and self._take_fault("encoding"):
+                results[0] = _change_first_output(results[0], self._copy_flipped)
+            return results
+
+        mock.patch.object(native.kernels, "encode_batches", encode_with_faults).start()
 
     def _scale_merged_sums(self, call: Any) -> Any:
         """A kernel that sums and combines has no sums to change, but a smaller divisor has the same effect."""
@@ -189,6 +210,18 @@ def _negate_differences(_: object, runs: Iterable[RunDecoding]) -> None:
 def _change_payloads(_: object, jobs: Iterable[PayloadEncoding]) -> None:
     for job in jobs:
         np.frombuffer(job.payload, np.uint8)[:1] ^= 0x10
+
+
+def _flip_middle_bit(data: Buffer) -> Buffer:
+    (copy := bytearray(data))[len(data) // 2] ^= 0x10
+    return copy
+
+
+def _change_first_output(result: Any, change: Callable[[Buffer], Buffer]) -> Any:
+    """The change precedes the digest, which is the start of the figures."""
+    (output, *other_outputs), figures, *checksums = result
+    output = bytes(change(output))
+    return [output, *other_outputs], hash_chunk(output) + figures[DIGEST_SIZE:], *checksums
 
 
 def _change_encodings(results: list[Any], calls: Any) -> None:

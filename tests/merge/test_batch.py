@@ -25,8 +25,10 @@ def test_copy_has_the_checksum_of_its_source():
     generator = random.Random(0)
     for size in (0, 1, 100, 2**17, 2**18 + 77):
         data = generator.randbytes(size)
-        expected = data, *compute_checksums([data])
-        assert native.batch.copy_and_sum(data) == expected
+        for part_bytes in (32, 4096, 2**18, size + 1):
+            parts = [data[offset : offset + part_bytes] for offset in range(0, size, part_bytes)]
+            expected = data, *compute_checksums([data]), compute_checksums(parts)
+            assert native.batch.copy_and_sum(data, part_bytes) == expected
 
 
 @pytest.mark.parametrize("target_size", [5, 2**20])

@@ -68,7 +68,7 @@ def test_invalid_chunk_ends_the_pipeline_before_the_end_of_the_body(runtime):
 def test_job_that_cannot_start_fails_the_pipeline(runtime):
     runtime.close()
     with pytest.raises(RuntimeError, match="shutdown"):
-        run_blocks(runtime, len)
+        run_blocks(runtime, lambda chunks: None)
 
 
 def test_block_that_changes_during_its_hash_is_detected(runtime, monkeypatch):
@@ -81,7 +81,7 @@ def test_block_that_changes_during_its_hash_is_detected(runtime, monkeypatch):
 
     monkeypatch.setattr(Sha256, "add_buffers", change_and_hash)
     with pytest.raises(ChangedBlockError):
-        run_blocks(runtime, len)
+        run_blocks(runtime, lambda chunks: None)
 
 
 @pytest.mark.parametrize("moment", ["next_arrival", "encoding"])
@@ -133,5 +133,5 @@ def test_numpy_checksum_covers_only_the_first_part(runtime, monkeypatch):
     monkeypatch.setattr(
         checksums, "_compute_checksum", lambda data: byte_counts.append(len(data)) or compute_checksum(data)
     )
-    assert run_blocks(runtime, len) == hashlib.sha256(DATA).digest()
+    assert run_blocks(runtime, lambda chunks: None) == hashlib.sha256(DATA).digest()
     assert sum(byte_counts) <= PART_BYTES

@@ -117,7 +117,8 @@ async def put_update(request: web.Request) -> web.Response:
         length_text = request.headers.get(UPDATE_LENGTH_HEADER, "")
         if not re.fullmatch(r"[1-9][0-9]{0,17}", length_text):
             raise RequestError("bad_request", f"the {UPDATE_LENGTH_HEADER} header must be a positive integer")
-        body = SharedBody(channel, int(length_text), request.app[PEER].runtime.thread_count)
+        peer = request.app[PEER]
+        body = SharedBody(channel, int(length_text), peer.layout.chunk_size, peer.runtime.thread_count)
         return await _submit_update(request, int(length_text), body)
 
 

@@ -18,15 +18,16 @@ from swarmledger.round.blocks import Block, BlockSource, Jobs, copy_block
 class SharedBody(BlockSource, AsyncIterator[Buffer]):
     """Its threads are its own, so that a trainer that hangs occupies none of the peer's."""
 
-    def __init__(self, channel: Channel, byte_count: int, compute_thread_count: int) -> None:
+    def __init__(self, channel: Channel, byte_count: int, chunk_size: int, compute_thread_count: int) -> None:
         # One thread is always hashing. A small model's chunks take less time than passing the GIL among threads.
         self.max_job_count = compute_thread_count + 1 if channel.slot_bytes > tuning.INLINE_WORK_BYTES else 1
         self._channel = channel
         self._byte_count = byte_count
+        self._chunk_size = chunk_size
         self._offset = 0
 
     async def __anext__(self) -> Buffer:
-        block = await asyncio.to_thread(self.take_block)
+        block = await asyncio.to_thread(self._copy_next_block, self._channel.slot_bytes)
         if not block.parts:
             raise StopAsyncIteration
         return block.parts[0]
@@ -46,15 +47,18 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
             yield run_thread()
 
     def take_block(self) -> Block:
-        if self._offset == self._byte_count:
-            return Block([], [])
-        shared_data, stated_checksum = self._channel.receive_block(self._offset, self._byte_count - self._offset)
-        block, checksum = copy_block(shared_data)
-        self._channel.release_slot()
-        if checksum != stated_checksum:
-            raise RequestError("upload_interrupted", "the update in shared memory has a bad block")
-        self._offset += len(block.parts[0])
-        return block
+        return self._copy_next_block(self._chunk_size)
 
     def interrupt_jobs(self) -> None:
         self._channel.disconnect()
+
+    def _copy_next_block(self, part_bytes: int) -> Block:
+        if self._offset == self._byte_count:
+            return Block([], [])
+        shared_data, stated_checksum = self._channel.receive_block(self._offset, self._byte_count - self._offset)
+        block, checksum = copy_block(shared_data, part_bytes)
+        self._channel.release_slot()
+        if checksum != stated_checksum:
+            raise RequestError("upload_interrupted", "the update in shared memory has a bad block")
+        self._offset += len(shared_data)
+        return block

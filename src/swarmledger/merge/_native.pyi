@@ -1,5 +1,6 @@
 from typing import Any
 
+from swarmledger.merge.codecs.batch_encoder import EncodingBatch
 from swarmledger.merge.native import KernelInputs
 from swarmledger.merge.quantization import Quantization
 from swarmledger.merge.ring.payloads import PayloadEncoding
@@ -20,6 +21,9 @@ def run_calls(calls: tuple[KernelCall, ...], /) -> list[Any]:
     The last two give the result of a codec's `sum_inputs` and `combine_sums`, whose sums then stay in the cache.
     """
 
+def encode_batches(
+    batches: tuple[EncodingBatch, ...], /
+) -> list[tuple[list[bytes], bytes, list[bytes], list[bytes]]]: ...
 def sum_deltas(inputs: KernelInputs, base: Buffer, element_type: int, /) -> bytes | None: ...
 def quantize_differences(quantization: Quantization, differences: Buffer, base: Buffer, seed: int, /) -> bytes: ...
 def sum_codes(quantization: Quantization, inputs: KernelInputs, base: Buffer, /) -> bytes | None: ...

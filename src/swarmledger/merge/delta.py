@@ -64,15 +64,19 @@ def create_decoding_steps(layout: ChunkLayout, index: int, encoded: Buffer, base
     return data
 
 
-def _choose_dtype(layout: ChunkLayout, index: int, base: Buffer) -> str:
-    """Return one of KERNEL_TYPES."""
-    layout.check_chunk_size(index, base)
+def choose_element_type(layout: ChunkLayout, index: int) -> int:
+    """Return the index in KERNEL_TYPES of the type with which the chunk is coded."""
     segments = layout.get_segments(index)
     dtype = (segments[0] if len(segments) == 1 else max(segments, key=lambda segment: segment.byte_count)).dtype
     item_size = NUMPY_DTYPES[dtype].itemsize
-    if len(base) % item_size:
-        return "I8"
-    return dtype if dtype in native.KERNEL_TYPES else f"I{min(8 * item_size, 32)}"
+    if (segments[-1].offset + segments[-1].byte_count) % item_size:
+        return native.KERNEL_TYPES.index("I8")
+    return native.KERNEL_TYPES.index(dtype if dtype in native.KERNEL_TYPES else f"I{min(8 * item_size, 32)}")
+
+
+def _choose_dtype(layout: ChunkLayout, index: int, base: Buffer) -> str:
+    layout.check_chunk_size(index, base)
+    return native.KERNEL_TYPES[choose_element_type(layout, index)]
 
 
 def _decode_with_numpy(encoded: Buffer, base: Buffer, dtype: str) -> bytes | None:

@@ -30,15 +30,15 @@ def limit_squared_distance(squared_distance: float) -> float:
 def check_encoded_update(
     layout: ModelLayout, index: int, data: Buffer, sample_count: int, squared_distance: float
 ) -> float:
-    """Like `check_chunk`, given the chunk's squared distance from its base. Return that distance, limited.
-
-    A finite distance proves that all floats are finite, so only float64 and booleans need another pass.
-    """
-    for segment in layout.get_segments(index):
-        if segment.dtype in ("F64", "BOOL") or not math.isfinite(squared_distance):
-            check_chunk(layout, index, data, sample_count)
-            break
+    """Like `check_chunk`, given the chunk's squared distance from its base. Return that distance, limited."""
+    if needs_value_check(layout, index) or not math.isfinite(squared_distance):
+        check_chunk(layout, index, data, sample_count)
     return limit_squared_distance(squared_distance)
+
+
+def needs_value_check(layout: ModelLayout, index: int) -> bool:
+    """A finite distance proves that all floats are finite, so only float64 and booleans need another pass."""
+    return any(segment.dtype in ("F64", "BOOL") for segment in layout.get_segments(index))
 
 
 def check_chunk(layout: ModelLayout, index: int, data: Buffer, sample_count: int = 1) -> None:

@@ -15,7 +15,7 @@ import collections
 import functools
 import itertools
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
 from swarmledger.errors import TransientError
@@ -29,6 +29,8 @@ from swarmledger.runtime.pipeline import MAX_JOB_COUNT, OrderedConsumer
 from swarmledger.runtime.threads import Runtime
 
 Jobs: TypeAlias = AsyncIterator[Coroutine[Any, Any, object]]
+ChunkChecksums: TypeAlias = Mapping[int, bytes] | None
+"""The checksums that an encoding has taken of some of its chunks, after it last read them."""
 
 # The encoding runs at least this far ahead of the SHA-256, which then has work while the other threads wait for a core.
 _MIN_UNHASHED_BLOCK_COUNT = 4
@@ -95,10 +97,10 @@ class BlockPipeline:
         first_data: bytes,
         body_hash: Sha256,
         splitter: ChunkSplitter,
-        encode_chunks: Callable[[dict[int, Buffer]], None],
+        encode_chunks: Callable[[dict[int, Buffer]], ChunkChecksums],
     ) -> None:
         self._source = source
-        self._first_block = copy_block(first_data)[0] if first_data else Block([], [])
+        self._first_block = copy_block(first_data, len(first_data))[0] if first_data else Block([], [])
         self._errors: list[Exception] = []
         self._hashed_blocks = collections.deque[Block]()
         """Each block whose checksums are still to be compared after its hash."""
@@ -138,14 +140,15 @@ class BlockPipeline:
         try:
             if (split := self._split_next_block()) is not None:
                 block, chunks = split
+                checksums = None
                 try:
-                    self._encode_chunks(chunks)
+                    checksums = self._encode_chunks(chunks)
                 except Exception:
                     # A flipped bit can also make a value invalid, which is no error of the trainer.
                     _verify_checksums(*block)
                     raise
                 finally:
-                    self._verify_chunks(chunks)
+                    self._verify_chunks(chunks, checksums or {})
                 report_progress()
                 return True
         except Exception as error:
@@ -155,8 +158,14 @@ class BlockPipeline:
             self._verify_hashed_blocks()
         return False
 
-    def _verify_chunks(self, chunks: dict[int, Buffer]) -> None:
-        pieces = [(memoryview(data), *item) for i, data in chunks.items() for item in self._piece_checksums.pop(i)]
+    def _verify_chunks(self, chunks: dict[int, Buffer], checksums: Mapping[int, bytes]) -> None:
+        pieces: list[tuple[memoryview, slice, bytes]] = []
+        for index, data in chunks.items():
+            expected = self._piece_checksums.pop(index)
+            if len(expected) == 1 and index in checksums:
+                _compare_checksums(data, checksums[index], expected[0][1])
+            else:
+                pieces += [(memoryview(data), *item) for item in expected]
         _verify_checksums([view[byte_range] for view, byte_range, _ in pieces], [checksum for *_, checksum in pieces])
 
     def _verify_hashed_blocks(self) -> None:
@@ -186,7 +195,9 @@ class BlockPipeline:
                 return None
             pieces: list[Piece] = []
             chunks = dict(item for part in block.parts for item in self._splitter.feed(part, pieces))
-            for piece, checksum in zip(pieces, _compute_part_checksums([piece.data for piece in pieces]), strict=True):
+            is_split = [len(piece.data) for piece in pieces] != [*map(len, block.parts)]
+            checksums = _compute_part_checksums([piece.data for piece in pieces]) if is_split else block.checksums
+            for piece, checksum in zip(pieces, checksums, strict=True):
                 byte_range = slice(piece.chunk_offset, piece.chunk_offset + len(piece.data))
                 self._piece_checksums.setdefault(piece.chunk_index, []).append((byte_range, checksum))
             # The comparison after the hash also proves that the pieces' checksums are those of the received bytes.
@@ -194,11 +205,15 @@ class BlockPipeline:
             return block, chunks
 
 
-def copy_block(data: Buffer) -> tuple[Block, bytes]:
-    """Also return the copy's result of `compute_checksums`, which is the same with and without the native module."""
+def copy_block(data: Buffer, part_bytes: int) -> tuple[Block, bytes]:
+    """Also return the copy's result of `compute_checksums`, which is the same with and without the native module.
+
+    `part_bytes` is the preferred size of the parts. Parts that are whole chunks need no further checksum when split.
+    """
     if native.HAS_BATCH_IO:
-        copy, checksum = native.batch.copy_and_sum(data)
-        return Block([copy], [checksum]), checksum
+        copy, checksum, part_checksums = native.batch.copy_and_sum(data, part_bytes)
+        view = memoryview(copy)
+        return Block([view[i : i + part_bytes] for i in range(0, len(view), part_bytes)], part_checksums), checksum
     return Block([copy := bytearray(data)], _compute_part_checksums([copy])), compute_checksums([copy])[0]
 
 
@@ -209,10 +224,14 @@ def _compute_part_checksums(buffers: list[Buffer]) -> list[bytes]:
 
 def _verify_checksums(buffers: list[Buffer], expected_checksums: list[bytes]) -> None:
     for data, checksum, expected in zip(buffers, _compute_part_checksums(buffers), expected_checksums, strict=True):
-        if checksum != expected:
-            raise ChangedBlockError(
-                f"{len(data)} bytes of the update have the checksum {checksum.hex()}, expected {expected.hex()}"
-            )
+        _compare_checksums(data, checksum, expected)
+
+
+def _compare_checksums(data: Buffer, checksum: bytes, expected: bytes) -> None:
+    if checksum != expected:
+        raise ChangedBlockError(
+            f"{len(data)} bytes of the update have the checksum {checksum.hex()}, expected {expected.hex()}"
+        )
 
 
 def _hash_queued_blocks(body_hash: Sha256, hashed_blocks: collections.deque[Block], blocks: list[Block]) -> None:

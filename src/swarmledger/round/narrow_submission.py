@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.merge.codecs import Codec
 from swarmledger.merge.schema import Buffer
+from swarmledger.round.blocks import ChunkChecksums
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import PlainSubmission, UpdateRequest, hash_digests
 from swarmledger.storage.models import StoredModel
@@ -26,10 +27,10 @@ class NarrowSubmission(PlainSubmission):
         manifest_hash = hash_digests(self.fallback._digests)
         return replace(header, update_id=self.fallback.update_id, manifest_hash=manifest_hash, code_bits=0)
 
-    def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
+    def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> ChunkChecksums:
         super()._encode_chunks(chunks, base)
         self.fallback._untrained_names = self._untrained_names
-        self.fallback._encode_chunks(chunks, base)
+        return self.fallback._encode_chunks(chunks, base)
 
     def _create_header(self, request: UpdateRequest) -> UpdateHeader:
         return replace(super()._create_header(request), code_bits=self.code_bits)

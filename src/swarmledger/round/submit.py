@@ -17,23 +17,27 @@ from swarmledger import tuning
 from swarmledger.ledger.commands.privacy_records import PrivacyDeclaration
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader
-from swarmledger.merge.codecs import Codec
-from swarmledger.merge.codecs.quantized import subtract_vector_distance
+from swarmledger.merge.codecs import Codec, batch_encoder
+from swarmledger.merge.codecs.batch_encoder import is_batch_encoder_enabled
+from swarmledger.merge.codecs.quantized import CACHED_LAYOUT_COUNT, subtract_vector_distance
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk, hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
 from swarmledger.merge.sha256 import Sha256
 from swarmledger.merge.unnoised import check_unnoised_tensors
 from swarmledger.merge.untrained import parse_untrained_tensors, restore_base_tensors
+from swarmledger.merge.validation import limit_squared_distance, needs_value_check
 from swarmledger.round.blocks import (
     BlockPipeline,
     BlockSource,
     ChangedBlockError,
+    ChunkChecksums,
     StreamSource,
     read_blocks,
 )
 from swarmledger.round.checks.health import MismatchError
-from swarmledger.round.checks.stage import ComputedChunk, StageCheck
+from swarmledger.round.checks.stage import ComputedChunk, NativeRuns, StageCheck
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import StoredModel
@@ -132,14 +136,15 @@ class Submission(abc.ABC):
     def _report_progress(self) -> None:
         self.chunks.changed.notify()
 
-    def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
+    def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> ChunkChecksums:
         """Several threads call this at once. The header's sums of the distances are exact, so order has no effect."""
         restored = self._restore_untrained_tensors(chunks, base)
         if self._is_private:
             check_unnoised_tensors(self._layout, chunks | restored, base.read_chunk_set)
-        self._store_checked_chunks(chunks | restored, base)
+        checksums = self._store_checked_chunks(chunks | restored, base)
         if restored != self._restore_untrained_tensors(chunks, base):
             raise ChangedBlockError(f"one of the chunks {sorted(restored)} changed during its encoding")
+        return None if restored else checksums
 
     def _store_results(self, results: SubmittedChunks) -> None:
         figures = {index: result.details for index, result in results.items()}
@@ -163,7 +168,7 @@ class Submission(abc.ABC):
         return {index: chunk for index, chunk in restored.items() if chunk is not chunks[index]}
 
     @abc.abstractmethod
-    def _store_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> None:
+    def _store_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> ChunkChecksums:
         """Validate `chunks`, and call `_store_results`. Raise an error unless the results pass `_check`."""
 
     def _compute_figures(self, index: int, chunk: Buffer, base: Buffer, squared_distance: float) -> ChunkFigures:
@@ -209,6 +214,7 @@ class PlainSubmission(Submission):
     ) -> None:
         super().__init__(member_name, sample_count, scratch, services)
         self._codec = codec
+        self._parameters = codec.get_encoding_parameters(sample_count, member_name)
 
     def _report_progress(self) -> None:
         """A smaller rest than `EARLY_DISTANCE_BYTES` is signed before a further status would reach the leader."""
@@ -219,7 +225,32 @@ class PlainSubmission(Submission):
             self.min_matrix_distance = self.chunks.matrix_distance
             self._on_change()
 
-    def _store_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> None:
+    def _store_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> ChunkChecksums:
+        checksums: dict[int, bytes] = {}
+
+        def encode_natively(bases: Mapping[int, Buffer]) -> NativeRuns[ChunkFigures] | None:
+            checksums.clear()
+            if not (is_batch_encoder_enabled() and _find_special_chunks(self._layout).isdisjoint(bases)):
+                return None
+            batch = batch_encoder.create_batch(self._layout, self._parameters, chunks, bases)
+            test = self._health.get_encoding_test()
+            first, *test_results, second = batch_encoder.encode_batches(
+                batch._replace(with_outputs=True), *test.batches, batch._replace(with_checksums=True)
+            )
+            results = {
+                index: ComputedChunk(EncodedChunk(data, digest), ChunkFigures(square, matrix_square, b""))
+                for index, data, (digest, square, matrix_square) in zip(
+                    bases, first.outputs, first.iterate_figures(), strict=True
+                )
+            }
+            are_runs_equal, has_passed_test = first.figures == second.figures, test.has_passed(test_results)
+            squared_distance = sum(result.details.squared_distance for result in results.values())
+            # A finite distance proves that all values are finite. Otherwise the codec finds the invalid one.
+            if are_runs_equal and has_passed_test and limit_squared_distance(squared_distance) == math.inf:
+                return None
+            checksums.update(zip(bases, second.chunk_checksums, strict=True))
+            return NativeRuns(results, are_runs_equal, has_passed_test, second.base_checksums)
+
         def encode_chunks(bases: Mapping[int, Buffer]) -> SubmittedChunks:
             selected = {index: chunks[index] for index in bases}
             encoded = self._codec.encode_chunks(selected, bases, self.sample_count, self._member_name)
@@ -231,7 +262,18 @@ class PlainSubmission(Submission):
                 for (index, (data, square)), digest in zip(encoded.items(), digests, strict=True)
             }
 
-        self._check.compute_and_store(base, chunks, encode_chunks, self._layout.chunk_count - 1, self._store_results)
+        last_index = self._layout.chunk_count - 1
+        self._check.compute_and_store(
+            base, chunks, encode_chunks, last_index, self._store_results, compute_natively=encode_natively
+        )
+        return checksums
+
+
+@functools.lru_cache(maxsize=CACHED_LAYOUT_COUNT)
+def _find_special_chunks(layout: ModelLayout) -> frozenset[int]:
+    """Return the chunks that need a check of their values or an index digest, which the batch encoder lacks."""
+    indices = range(layout.chunk_count)
+    return frozenset(index for index in indices if needs_value_check(layout, index) or layout.find_index_ranges(index))
 
 
 def hash_digests(digests: Mapping[int, bytes]) -> bytes:

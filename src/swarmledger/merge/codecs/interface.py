@@ -2,10 +2,22 @@
 
 import abc
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from swarmledger.merge.rules import MergeInput
 from swarmledger.merge.schema import Buffer
 from swarmledger.merge.steps import Steps, run_batch, run_steps
+
+
+class EncodingParameters(NamedTuple):
+    """What `batch_encoder.py` needs to encode one update. The defaults are those of `lossless`."""
+
+    code_bits: int = 0
+    prefix: bytes = b""
+    """Precedes each chunk that has quantized runs."""
+    default_flags: bytes = b""
+    magnitude_limit: float = 0.0
+    seed: int = 0
 
 
 class Codec(abc.ABC):
@@ -46,6 +58,10 @@ class Codec(abc.ABC):
     def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:
         """Return the model's chunk. There is no checksum: the caller verifies the result against the manifest."""
         return run_steps(self.create_decoding_steps(index, encoded, base))
+
+    @abc.abstractmethod
+    def get_encoding_parameters(self, sample_count: int, member_name: str) -> EncodingParameters:
+        """Return the parameters that give the bytes of `encode_chunks`."""
 
     @abc.abstractmethod
     def create_encoding_steps(

@@ -7,7 +7,7 @@ the same bytes.
 from collections.abc import Sequence
 
 from swarmledger.merge import delta, native
-from swarmledger.merge.codecs.interface import Codec
+from swarmledger.merge.codecs.interface import Codec, EncodingParameters
 from swarmledger.merge.codecs.sizes import estimate_update_size
 from swarmledger.merge.delta import decode_delta, encode_delta
 from swarmledger.merge.layout import ChunkLayout, ModelLayout
@@ -101,6 +101,9 @@ class LosslessCodec(ExactArithmetic, Codec):
     """Updates and merged chunks have the format of `encode_delta`."""
 
     _layout: ModelLayout
+
+    def get_encoding_parameters(self, sample_count: int, member_name: str) -> EncodingParameters:
+        return EncodingParameters()
 
     def create_encoding_steps(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str

@@ -26,7 +26,7 @@ from numpy.typing import NDArray
 
 from swarmledger.merge import constraints, delta, native, quantization
 from swarmledger.merge.bitmap import convert_deflate_stream
-from swarmledger.merge.codecs.interface import Codec
+from swarmledger.merge.codecs.interface import Codec, EncodingParameters
 from swarmledger.merge.codecs.lossless import ExactArithmetic
 from swarmledger.merge.codecs.sizes import estimate_update_size
 from swarmledger.merge.constraints import DEFAULT_FLAGS
@@ -143,6 +143,12 @@ class QuantizedCodec(Codec):
     @property
     def _flag_kernels(self) -> ModuleType:
         return native.kernels if native.is_enabled() else constraints
+
+    def get_encoding_parameters(self, sample_count: int, member_name: str) -> EncodingParameters:
+        code_bits = self._narrow_code_bits or CODE_BITS[self._compression]
+        prefix = _NARROW_MARKER + bytes([code_bits]) if self._narrow_code_bits else b""
+        limit = compute_magnitude_limit(sample_count)
+        return EncodingParameters(code_bits, prefix, DEFAULT_FLAGS, limit, self._derive_seed(member_name))
 
     def create_encoding_steps(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str

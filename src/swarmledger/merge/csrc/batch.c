@@ -151,24 +151,43 @@ static PyObject *call_scan_buffers(PyObject *module, PyObject *arguments) {
     return process_ranges(tuple, NO_TRANSFER, -1, is_summed, is_hashed);
 }
 
-/* Takes a buffer. Returns a copy and its checksum, which reads each piece while it is cached. */
-static PyObject *call_copy_and_sum(PyObject *module, PyObject *arguments) {
+/* Copies `size` bytes, and sums each piece of the copy while it is cached. */
+static void copy_and_sum(uint64_t *checksum, uint8_t *target, const uint8_t *source, size_t size) {
     enum { PIECE_BYTES = 128 * 1024 };
-    Py_buffer source;
     LaneSums sums[2][CHECKSUM_WORD_COUNT] = {0};
-    uint64_t checksum[CHECKSUM_WORD_COUNT];
-    if (!PyArg_ParseTuple(arguments, "y*", &source)) return NULL;
-    PyObject *copy = PyByteArray_FromStringAndSize(NULL, source.len);
-    Py_BEGIN_ALLOW_THREADS
-    for (Py_ssize_t offset = 0; copy && offset < source.len; offset += PIECE_BYTES) {
-        size_t size = Py_MIN(PIECE_BYTES, source.len - offset);
-        const uint8_t *piece = memcpy(PyByteArray_AS_STRING(copy) + offset, (uint8_t *)source.buf + offset, size);
-        add_rows(sums, piece, size);
+    for (size_t offset = 0; offset < size; offset += PIECE_BYTES) {
+        size_t piece_size = Py_MIN(PIECE_BYTES, size - offset);
+        add_rows(sums, memcpy(target + offset, source + offset, piece_size), piece_size);
     }
-    join_lanes(checksum, sums, source.len);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&source);
-    return copy ? Py_BuildValue("Ny#", copy, checksum, (Py_ssize_t)sizeof(checksum)) : NULL;
+    join_lanes(checksum, sums, size);
+}
+
+/* Takes a buffer and the size of its parts. Returns a copy, its checksum and the checksum of each part. */
+static PyObject *call_copy_and_sum(PyObject *module, PyObject *arguments) {
+    Py_buffer source;
+    Py_ssize_t part_size;
+    uint64_t checksum[CHECKSUM_WORD_COUNT] = {0};
+    if (!PyArg_ParseTuple(arguments, "y*n", &source, &part_size)) return NULL;
+    PyObject *copy = NULL, *result = NULL;
+    RangeList parts = {0};
+    if (part_size <= 0 || (part_size < source.len && part_size % sizeof(LaneSums)))
+        PyErr_Format(PyExc_ValueError, "part_bytes must be a positive multiple of 32, got %zd", part_size);
+    else if (!(parts.ranges = PyMem_Calloc(source.len / part_size + 1, sizeof(Range)))) PyErr_NoMemory();
+    else copy = PyByteArray_FromStringAndSize(NULL, source.len);
+    if (copy) {
+        uint8_t *target = (uint8_t *)PyByteArray_AS_STRING(copy);
+        Py_BEGIN_ALLOW_THREADS
+        for (size_t offset = 0; offset < (size_t)source.len; offset += part_size) {
+            size_t size = Py_MIN((size_t)part_size, source.len - offset);
+            uint64_t *part_checksum = parts.ranges[parts.count++].checksum;
+            copy_and_sum(part_checksum, target + offset, (const uint8_t *)source.buf + offset, size);
+            append_to_checksum(checksum, offset, part_checksum, size);
+        }
+        Py_END_ALLOW_THREADS
+        result = Py_BuildValue("Ny#N", copy, checksum, (Py_ssize_t)sizeof(checksum), list_results(parts, get_checksum, 1));
+    }
+    PyMem_Free(parts.ranges), PyBuffer_Release(&source);
+    return result;
 }
 
 /* Takes a target, and a tuple of (buffer, offset in the target). */

@@ -42,3 +42,16 @@ INLINE void compute_checksum(uint64_t *checksum, const uint8_t *data, size_t siz
     add_rows(sums, data, size);
     join_lanes(checksum, sums, size);
 }
+
+/* Extends the `checksum` of `size` bytes, which are whole rows, by a part that follows them. The joined sums are linear
+ * in the lanes, and after n further rows each sum has added the lower ones with binomial coefficients. */
+INLINE void append_to_checksum(uint64_t *checksum, size_t size, const uint64_t *part_checksum, size_t part_size) {
+    unsigned __int128 n = (part_size + sizeof(LaneSums) - 1) / sizeof(LaneSums);
+    uint64_t factors[] = {1, (uint64_t)n, (uint64_t)(n * (n + 1) / 2), (uint64_t)(n * (n + 1) * (n + 2) / 6)};
+    checksum[0] -= size;
+    for (int i = CHECKSUM_WORD_COUNT - 1; i >= 0; i--) {
+        for (int j = 0; j < i; j++) checksum[i] += factors[i - j] * checksum[j];
+        checksum[i] += part_checksum[i];
+    }
+    checksum[0] += size;
+}

@@ -442,10 +442,12 @@ static PyMethodDef methods[] = {
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, 0, methods};
 
+extern PyMethodDef encoding_methods[];
 extern PyMethodDef ring_methods[];
 
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddFunctions(module, encoding_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, ring_methods) < 0) Py_CLEAR(module);
     return module;
 }

@@ -87,6 +87,9 @@ class KernelHealth:
         if failed_names := self_test.run_self_test():
             self.record_fault(f"the kernel self-test failed for {', '.join(failed_names)}")
 
+    def get_encoding_test(self) -> self_test.EncodingTest:
+        return self_test.get_encoding_test(self._get_settings().merged_encoding)
+
     def verify_study_kernels(self, *, code_bits: int, is_merge_tested: bool) -> None:
         """Raise MismatchError unless a stage's cases of the self-test pass. A single failure is only a mismatch."""
         settings = self._get_settings()

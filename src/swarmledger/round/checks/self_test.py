@@ -8,7 +8,7 @@ import functools
 import hashlib
 import logging
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -17,9 +17,10 @@ from swarmledger.ledger.settings import StudySettings
 from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge import native
-from swarmledger.merge.codecs import MergeInput, create_codec
+from swarmledger.merge.codecs import Codec, MergeInput, batch_encoder, create_codec
+from swarmledger.merge.codecs.batch_encoder import EncodedBatch, EncodingBatch
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import hash_chunks
+from swarmledger.merge.manifest import hash_chunk, hash_chunks
 from swarmledger.merge.ring.codec import RingCodec
 from swarmledger.merge.ring.lanes import add_payload
 from swarmledger.merge.ring.scale import RingScale
@@ -54,6 +55,29 @@ class _Case(NamedTuple):
     code_bits: int = 0
 
 
+class EncodingTest(NamedTuple):
+    """The updates of a plain case, which a submission encodes in the same native call as its own chunks."""
+
+    batches: list[EncodingBatch]
+    expected_digest: str
+
+    def has_passed(self, results: Iterable[EncodedBatch]) -> bool:
+        figures = [item for result in results for item in result.iterate_figures()]
+        distance_digest = hash_chunk(_encode_distance(sum(square for _, square, _ in figures)))
+        return _join_digests([*(digest for digest, _, _ in figures), distance_digest]) == self.expected_digest
+
+
+@functools.cache
+def get_encoding_test(encoding: str) -> EncodingTest:
+    case = next(case for case in _CASES if case.encoding == encoding)
+    layout, (bases, *updates) = _create_models()
+    batches = [
+        batch_encoder.create_batch(layout, codec.get_encoding_parameters(count, str(count)), update, bases)
+        for update, count, codec in zip(updates, _SAMPLE_COUNTS, _create_update_codecs(case), strict=True)
+    ]
+    return EncodingTest(batches, case.expected_digests[0])
+
+
 def run_self_test(
     settings: StudySettings | None = None, *, code_bits: int = 0, is_merge_tested: bool = True
 ) -> list[str]:
@@ -70,6 +94,10 @@ def run_self_test(
         try:
             stages = _merge_masked_updates(case.code_bits) if case.code_bits else _merge_plain_updates(case)
             digests = tuple(_compute_digest(next(stages)) for _ in expected_digests)
+            if settings is None and not case.code_bits and batch_encoder.is_batch_encoder_enabled():
+                test = get_encoding_test(case.encoding)
+                if not test.has_passed(batch_encoder.encode_batches(*test.batches)):
+                    digests += ("a wrong result of encode_batches",)
         except Exception as error:
             digests = (repr(error),)
         if digests != expected_digests:
@@ -88,7 +116,11 @@ def _select_cases(settings: StudySettings, code_bits: int, is_merge_tested: bool
 
 
 def _compute_digest(chunks: list[Buffer]) -> str:
-    return hashlib.sha256(b"".join(hash_chunks(chunks))).hexdigest()[:16]
+    return _join_digests(hash_chunks(chunks))
+
+
+def _join_digests(digests: list[bytes]) -> str:
+    return hashlib.sha256(b"".join(digests)).hexdigest()[:16]
 
 
 def _encode_distance(squared_distance: float) -> bytes:
@@ -111,13 +143,20 @@ def _create_models() -> tuple[ModelLayout, list[dict[int, Buffer]]]:
     return layout, [dict(enumerate(data[offset : offset + size] for offset, size in ranges)) for data in models]
 
 
+@functools.cache
+def _create_update_codecs(case: _Case) -> list[Codec]:
+    """Return the codec of each update. The first has the study's code size."""
+    widths = _NARROW_CODE_BITS if case.encoding == "int8" else (0,) * len(_SAMPLE_COUNTS)
+    layout = _create_models()[0]
+    return [create_codec(layout, case.encoding, case.rule_name, _CLIP_DISTANCE, b"seed", width) for width in widths]
+
+
 def _merge_plain_updates(case: _Case) -> _Stages:
-    layout, (bases, *updates) = _create_models()
-    create_case_codec = functools.partial(create_codec, layout, case.encoding, case.rule_name, _CLIP_DISTANCE, b"seed")
-    codec, widths = create_case_codec(), _NARROW_CODE_BITS if case.encoding == "int8" else (0,) * len(updates)
+    bases, *updates = _create_models()[1]
+    codec, *_ = codecs = _create_update_codecs(case)
     encoded = {
-        count: (create_case_codec(code_bits) if code_bits else codec).encode_chunks(update, bases, count, str(count))
-        for update, count, code_bits in zip(updates, _SAMPLE_COUNTS, widths, strict=True)
+        count: update_codec.encode_chunks(update, bases, count, str(count))
+        for update, count, update_codec in zip(updates, _SAMPLE_COUNTS, codecs, strict=True)
     }
     results = [update[index] for update in encoded.values() for index in bases]
     yield [*(data for data, _ in results), _encode_distance(sum(square for _, square in results))]
