@@ -9,6 +9,7 @@ import pytest
 from simulator.disk import SimulatedDisk
 from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import AddEvaluator, RemoveEvaluator, RemoveMember, SetLifecycle
+from swarmledger.peer import evaluations
 from swarmledger.peer.evaluations import create_scoreboard, require_own_evaluations, submit_evaluation
 from swarmledger.peer.view import get_peer_state
 from swarmledger.protocol.requests import ChunkReply, ModelChunkRequest
@@ -139,3 +140,22 @@ def test_acknowledged_scores_survive_faults_changes_and_checkpoints(founder_coun
         checkpoint_round_count=3,
         max_group_size=max_group_size,
     )
+
+
+def test_score_that_commits_just_before_the_removal_is_in_its_response(monkeypatch):
+    async def run_scenario(study):
+        members, evaluator = await admit_evaluator(study)
+        start_joiner(study, evaluator)
+        await wait_for_more_rounds(study, 2)
+
+        async def wait_for_removal(peer):
+            await wait_until(study, lambda: peer.key not in peer.history.state.evaluators, "the removal")
+
+        monkeypatch.setattr(evaluations, "_wait_for_recorded_disk", wait_for_removal)
+        request = retry_request(study, evaluator, evaluations.submit_evaluation, 1, 10, {"auc": 0.5})
+        response_task = study.loop.create_task(request)
+        await wait_for_more_rounds(study, 2)
+        await propose_at_sites(study, members, RemoveEvaluator(evaluator.name, evaluator.member.key))
+        assert (await response_task)["metrics"] == {"auc": 0.5}
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1)

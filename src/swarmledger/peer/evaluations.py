@@ -86,7 +86,8 @@ def _get_own_scores(peer: Peer, state: StudyState, round_number: int) -> SiteSco
     scoreboard = peer.history.scoreboard
     site_key = scoreboard.get_site_key(peer.key)
     evaluations = list_evaluations(state.list_commands())
-    if (evaluator := state.evaluators.get(peer.key)) is not None:
+    admission = state.former_evaluators.get(peer.key)
+    if (evaluator := admission.evaluator if admission else state.evaluators.get(peer.key)) is not None:
         return scoreboard.copy_with_evaluations(evaluations).get_evaluator_scores(round_number).get(evaluator.name, {})
     own_evaluations = (item for item in evaluations if scoreboard.get_site_key(item.signer) == site_key)
     return scoreboard.copy_with_evaluations(own_evaluations).get_site_scores(round_number).get(site_key, {})
