@@ -251,6 +251,9 @@ class SimulatedDisk:
     def find_log_damage(self, *, is_original: bool = False) -> str | None:
         return None
 
+    def record_commit(self, position: tuple[int, int]) -> None:
+        """Only offline commands read it."""
+
     def set_log_damage_flag(self) -> None:
         """A simulated database has no log."""
 

@@ -66,6 +66,17 @@ def test_copy_of_the_link_to_a_site_is_no_backup(create_cluster, tmp_path):
     assert f"{backup_path} is a link to {real_path}" in get_error("verify", backup_path)
 
 
+def test_link_to_a_site_that_runs_by_its_real_path_is_no_backup(create_cluster, tmp_path):
+    site = create_cluster(1)[0]
+    site.wait_for_state("ready")
+    site.stop()
+    (backup_path := tmp_path / "backup").symlink_to(site.path)
+    assert f"{backup_path} is a link to {site.path}" in get_error("verify", backup_path)
+    (tmp_path / "parent").symlink_to(site.path.parent)
+    for path in (site.path, tmp_path / "parent" / site.path.name):
+        run_command("verify", path)
+
+
 def test_backup_without_a_token_of_a_study_fails(create_consortium, tmp_path):
     consortium = create_consortium(2)
     finish_study(consortium)

@@ -22,6 +22,7 @@ from swarmledger.storage import data_directory, database_files, votes
 from swarmledger.storage.data_directory import confirm_data_directory, initialize_data_directory
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
+from swarmledger.storage.last_commit import LAST_COMMIT_NAME, read_last_commit
 from swarmledger.storage.marker import remove_markers
 from tests.ledger.builders import Study
 from tests.storage.test_damaged_header import (
@@ -321,10 +322,38 @@ def test_votes_of_a_running_peer_are_no_damage(tmp_path, monkeypatch):
         assert read_database_error(site) is None
 
 
-def test_log_that_is_truncated_after_the_last_vote_only_lags(tmp_path):
-    """The other members have the lost entry, as if it had never arrived."""
-    with SiteReader(create_crashed_site(tmp_path / "site", Study(), lambda log: log[:-FRAME_BYTES])) as reader:
-        assert (reader.database_error, reader.committed_round) == (None, 2)
+def test_log_that_is_truncated_after_the_last_vote_is_damage_until_the_peer_starts(tmp_path):
+    """The peer has all of its votes, and fetches the lost entry as if it had never arrived."""
+    site = create_crashed_site(tmp_path / "site", study := Study(), lambda log: log[:-FRAME_BYTES])
+    with SiteReader(site) as reader:
+        assert "lacks the last entries" in reader.database_error and reader.committed_round == 2
+    stored = open_site(site, study)
+    stored.database.close()
+    assert not stored.voter.has_lost_state and read_database_error(site) is None
+
+
+@pytest.mark.parametrize(
+    "damage_log", [lambda log: log[:-FRAME_BYTES], lambda log: log[:-FRAME_BYTES] + bytes(FRAME_BYTES)]
+)
+def test_verify_reports_a_copy_that_lacks_its_last_commit(tmp_path, damage_log):
+    site = create_crashed_site(tmp_path / "site", Study(), damage_log)
+    copy_path = shutil.copytree(site.path, tmp_path / "copy", ignore=shutil.ignore_patterns(INDEX_NAME))
+    assert "data/last-commit" in CliRunner().invoke(verify_command, [str(copy_path), "--json"]).stdout
+
+
+def test_garbled_salts_are_damage_in_a_copy(tmp_path):
+    site = create_crashed_site(tmp_path / "site", Study(), garble_salts)
+    assert "write-ahead log" in read_database_error(Site(shutil.copytree(site.path, tmp_path / "copy")))
+
+
+def test_damaged_record_of_the_last_commit_counts_as_absent(tmp_path):
+    site = create_crashed_site(tmp_path / "site", Study(), bytes)
+    content = (path := site.data_path / LAST_COMMIT_NAME).read_bytes()
+    assert read_last_commit(site.data_path) == (4, 0)
+    for index in range(len(content)):
+        for damaged_content in (content[:index], flip_bit(content, index)):
+            path.write_bytes(damaged_content)
+            assert read_last_commit(site.data_path) == (0, 0)
 
 
 def test_damage_is_found_with_pages_of_64_kib(tmp_path):
@@ -361,7 +390,12 @@ def test_garbled_salts_are_damage_in_the_original_directory(tmp_path):
     assert stored.distrust_cause is DistrustCause.CORRUPT
 
 
-@pytest.mark.parametrize("damage_log", [lambda log: log[:-FRAME_BYTES], garble_salts])
+def garble_salts_and_page(log):
+    """In a copy, the result equals a frame of an earlier generation."""
+    return flip_bit(garble_salts(log), len(log) - 1)
+
+
+@pytest.mark.parametrize("damage_log", [lambda log: log[:-FRAME_BYTES], garble_salts_and_page])
 def test_verify_reports_a_copy_that_lacks_its_last_vote_until_the_loss_is_accepted(tmp_path, damage_log):
     site = create_crashed_site(tmp_path / "site", study := Study(), damage_log, has_voted=True)
     site = Site(shutil.copytree(site.path, tmp_path / "copy"))

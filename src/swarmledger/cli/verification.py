@@ -206,6 +206,11 @@ def _verify_directory(site: Site, study_id: str | None) -> dict[str, Any]:
                 "this copy's database lacks the vote in data/last-vote, because its log was truncated or it was copied "
                 "during that vote; repeat the backup, or let `swarmledger run` recover from the other members"
             )
+        if reader.lacks_last_commit and not problems:
+            problems.append(
+                "this copy's database ends before the position in data/last-commit, because its log is damaged or it "
+                "was copied during that commit; repeat the backup, or let `swarmledger run` fetch the rest"
+            )
         if reader.fork is not None:
             problems.append(f"the ledger has forked: {reader.fork.describe()}")
         try:

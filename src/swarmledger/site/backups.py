@@ -58,11 +58,11 @@ def _find_shared_paths(site: Site) -> list[str]:
         return []
     paths = [path for pattern in _SITE_PATTERNS for path in sorted(site.path.glob(pattern))]
     if os.path.realpath(original_path) == os.path.realpath(site.path):
-        # Another path to the original is a backup only if it is a copy of the original's link.
-        paths = [site.path] if os.path.islink(original_path) else []
+        # Any other link to the original may be a backup that has copied only a link.
+        paths = [site.path]
     return [
         f"{path} is a link to {target}, which the site {original_path} uses; repeat the backup with a tool that "
-        "follows links, such as `cp -aL`"
+        "follows links, such as `cp -aL`, or pass that site's own path"
         for path in paths
         if path.is_symlink()
         if (target := os.path.realpath(path)) == os.path.realpath(Path(original_path, path.relative_to(site.path)))

@@ -36,6 +36,7 @@ from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.decisions import read_decisions
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import create_history, load_history, replay_entries
+from swarmledger.storage.last_commit import read_last_commit
 from swarmledger.storage.last_vote import is_original_directory
 from swarmledger.storage.models import LOST_MODELS_NAME, ModelFiles, StoredModel, create_layout
 from swarmledger.storage.removal import read_replicated_removal_round
@@ -64,6 +65,8 @@ class SiteReader:
         """Whether the marker has a later vote, as after a restore or after damage to the write-ahead log."""
         self.is_incomplete_copy = False
         """Whether the files are a copy whose database lacks the last vote. Its entries are valid nevertheless."""
+        self.lacks_last_commit = False
+        """Whether data/last-commit is ahead of the database. Except in a copy, that is a `database_error`."""
         self.lost_hashes: list[bytes] = []
         """The models that the peer found on no member's disk."""
         self.fork: Fork | None = None
@@ -80,6 +83,8 @@ class SiteReader:
         self._database: Database | None = None
         self._open_state = self.history.state
         try:
+            # This is read before the database, so that a commit of a running peer is no loss.
+            recorded_position = read_last_commit(site.data_path)
             is_original = is_original_directory(self.disk)
             file_damage = self.disk.find_header_damage() or self.disk.find_log_damage(is_original=is_original)
             self._database = Database(self.disk, read_only=True)
@@ -102,12 +107,15 @@ class SiteReader:
             if loss := self._database.read_value(OFFLINE_LOSS_NAME, OfflineLoss):
                 self.is_current, self.is_rolled_back = False, True
             self.is_incomplete_copy = is_copy_without_last_vote(self.disk, self._database, self.history.state)
+            self.lacks_last_commit = self.open_state.position < recorded_position
             if file_damage is not None:
                 self.database_error = str(CorruptDatabaseError(file_damage))
             elif self.voter is None or (loss and loss.is_empty):
                 self.database_error = _NO_LEDGER_ERROR
             elif (is_original and lacks_last_vote(self.disk, self._database)) or (loss and loss.is_damaged):
                 self.database_error = LOST_VOTE_ERROR
+            elif is_original and self.lacks_last_commit:
+                self.database_error = "the database lacks the last entries or decisions that this site has stored"
             elif self._lacks_final_records():
                 self.database_error = "the study is deleted, and this site lacks the last records of its ledger"
         except CorruptDatabaseError as error:

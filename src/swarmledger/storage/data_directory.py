@@ -183,6 +183,8 @@ def _record_start(
         stored.database.write({WITNESS_TOKENS_NAME: disk.vote_witness.prepare_tokens(witness_tokens.current)})
     if has_damaged_log:
         disk.clear_log_damage_flag()
+    if not is_offline:
+        stored.database.record_position(state.position)
     stored.database.refill_reserve()
     if has_other_members(state, key):
         disk.set_other_members_flag()

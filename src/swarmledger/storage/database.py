@@ -12,7 +12,7 @@ import msgspec
 
 from swarmledger.errors import RestartRequiredError, SwarmLedgerError
 from swarmledger.ledger.encoding import BASE_FORMAT_VERSION, LEDGER_FORMAT_VERSION, encode_value
-from swarmledger.ledger.entry import CommittedEntry
+from swarmledger.ledger.entry import CommittedDecision, CommittedEntry, Position
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.reserve import (
     RESERVE_BYTES,
@@ -64,6 +64,7 @@ class Database:
         self._is_starting = True
         """Until the first `refill_reserve`, which ends a peer's start."""
         self._has_own_reserve = False
+        self._recorded_position: Position = 0, 0
         self._row_tables = ["main.named_values"]
         with self._detect_corruption(None):
             self._connection = retry_with_reserve(self._disk, disk.connect_database)
@@ -190,6 +191,10 @@ class Database:
         deleted_names = [(name,) for name, value in values.items() if value is None]
 
         version = max((committed.entry.next_format_version for committed in entries), default=0)
+        decisions = (value.decision for value in values.values() if isinstance(value, CommittedDecision))
+        positions = [(item.entry.round + 1, 0) for item in entries] + [
+            (item.round, item.index + 1) for item in decisions
+        ]
         attempt_numbers = itertools.count()
 
         def run_transaction() -> None:
@@ -208,9 +213,16 @@ class Database:
         with self._lock, self._detect_corruption(self._connection):
             retry_with_reserve(self._disk, run_transaction, is_starting=self._is_starting)
             self._version = max(self._version, version)
+            if positions and max(positions) > self._recorded_position:
+                self.record_position(max(positions))
             # The first read after a commit writes a mark into the log's mapped index, which blocks on a frozen volume.
             with contextlib.suppress(sqlite3.Error):
                 self._connection.execute("PRAGMA user_version").fetchall()
+
+    def record_position(self, position: Position) -> None:
+        """See `last_commit.py`. The database must have synced every record before `position`."""
+        self._recorded_position = position
+        self._disk.record_commit(position)
 
     def refill_reserve(self, min_free_bytes: int = 2 * RESERVE_BYTES) -> None:
         """By default, a nearly full disk keeps its space for models."""

@@ -67,6 +67,16 @@ class _Frame(NamedTuple):
     def continues_checksum(self, previous_checksum: _Pair, byte_order: str) -> bool:
         return self.checksum == _compute_checksum(self.checksummed_content, byte_order, previous_checksum)
 
+    def repair_salts(self, salts: _Pair, previous_checksum: _Pair, byte_order: str) -> "_Frame":
+        """The checksum omits the salts, so it shows that a frame with other ones belongs to this generation.
+
+        If a sector ends inside the header, a copy may instead have read the salts just before the peer wrote the frame.
+        """
+        is_in_one_sector = self.offset % _SECTOR_BYTES + _FRAME_HEADER_BYTES <= _SECTOR_BYTES
+        if not (is_in_one_sector and self.continues_checksum(previous_checksum, byte_order)):
+            return self
+        return self._replace(content=self.content[:8] + struct.pack(">2I", *salts) + self.content[16:])
+
     def is_outside_generation(self, salts: _Pair) -> bool:
         """The frames of a large transaction may have neither salts nor checksums until it commits.
 
@@ -133,7 +143,7 @@ def _scan_log(path: Path, is_original: bool) -> LogDamage | None:
     synced_count = frame_count if index_salts == salts else 0
     for frame in frames:
         if frame.salts != salts or not frame.continues_checksum(checksum, byte_order):
-            remaining_frames = itertools.chain([frame], frames)
+            remaining_frames = itertools.chain([frame.repair_salts(salts, checksum, byte_order)], frames)
             is_synced = _is_first_frame_synced(remaining_frames, salts, byte_order, synced_count, is_original)
             return LogDamage(frame.number, frame.content) if is_synced else None
         checksum = frame.checksum

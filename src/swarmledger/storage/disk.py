@@ -19,6 +19,7 @@ from typing import NamedTuple, Protocol
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import SECRET_MODE, sync_directory, sync_files
+from swarmledger.ledger.entry import Position
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.copy_on_write import allocate_separate_extents, create_without_copy_on_write, reset_log_index
 from swarmledger.storage.database_files import (
@@ -31,6 +32,7 @@ from swarmledger.storage.database_files import (
 from swarmledger.storage.database_users import exclude_connections, open_connection
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
+from swarmledger.storage.last_commit import write_last_commit
 from swarmledger.storage.marker import VolatileMarker
 from swarmledger.storage.vote_witness import WitnessDirectory
 
@@ -147,6 +149,9 @@ class Disk(Protocol):
 
     def check_database_readable(self) -> None:
         """Raise `OSError` with the path if a sector of the database is unreadable. No connection may be open."""
+
+    def record_commit(self, position: Position) -> None:
+        """Note outside the database that its synced ledger ends before `position`. A failure raises nothing."""
 
     def has_other_members_flag(self) -> bool:
         """Return whether a file outside the database shows that its ledger has another member than this site."""
@@ -363,6 +368,9 @@ class LocalDisk:
             if (self._root / _LOG_DAMAGE_FLAG_NAME).exists():
                 return "its write-ahead log was damaged, and committed transactions are lost"
         return None
+
+    def record_commit(self, position: Position) -> None:
+        write_last_commit(self._root, position)
 
     def set_log_damage_flag(self) -> None:
         self.open_file(_LOG_DAMAGE_FLAG_NAME, create=True).sync()
