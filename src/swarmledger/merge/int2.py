@@ -9,7 +9,8 @@ A record has these parts, all little-endian:
   all zeros of the base, and then the first and the last index of each range.
 """
 
-from typing import NamedTuple, TypeVar
+from collections.abc import Sequence
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,6 +45,16 @@ class Blocks(NamedTuple):
     is_base_zero: NDArray[np.bool]
 
 
+class Records(NamedTuple):
+    """One encoding. `rows` has the bytes from each block's record on, which are arbitrary for an unchanged block."""
+
+    rows: NDArray[np.uint8]
+    is_changed: NDArray[np.bool]
+    sign_words: NDArray[np.uint32]
+    masks: dict[int, NDArray[np.bool]]
+    """The elements that keep their bits, by the index of their block."""
+
+
 def encode_records(blocks: Blocks, differences: NDArray[np.float64], seed: int) -> tuple[NDArray[np.bool], bytes]:
     """Return which blocks are changed, and their records. `differences` has a zero-padded row for each block."""
     differences = np.nan_to_num(differences).clip(-MAX_DIFFERENCE, MAX_DIFFERENCE)
@@ -53,7 +64,7 @@ def encode_records(blocks: Blocks, differences: NDArray[np.float64], seed: int) 
     differences = differences[is_changed]
     units = np.ldexp(0.5, np.frexp(amplitudes[is_changed])[1])
     values = (differences / units[:, None]).astype(np.float32)
-    _rotate_blocks(blocks, values, seed, is_inverse=False)
+    _rotate_blocks(blocks, values, seed)
     energies = _fold_terms(values * values)
     is_large = values * values > (energies * _SQUARED_THRESHOLD / blocks.counts.astype(np.float32))[:, None]
     codes = (is_large + 2 * (values < 0)).astype(np.uint32)
@@ -73,56 +84,109 @@ def encode_records(blocks: Blocks, differences: NDArray[np.float64], seed: int) 
     return is_changed, records[np.arange(records.shape[1]) < sizes[:, None]].tobytes()
 
 
-def decode_records(
-    blocks: Blocks, is_changed: NDArray[np.bool], records: bytes, seed: int
-) -> NDArray[np.float64] | None:
-    """Return a row of differences for each block, or None if `records` is malformed."""
-    values = np.zeros(blocks.is_base_zero.shape, np.float32)
-    is_masked = np.zeros(values.shape, bool)
+def parse_records(blocks: Blocks, is_changed: NDArray[np.bool], data: bytes, seed: int) -> Records | None:
+    """Return None if `data` is malformed."""
     sizes = (SCALE_BYTES + 4 * _count_words(blocks.counts)) * is_changed
-    starts, offset = [], 0
+    starts, masks, offset = [], {}, 0
     for index, size in enumerate(sizes.tolist()):
         starts.append(offset)
         offset += size
-        if offset > len(records):
+        if offset > len(data):
             return None
-        if size and records[starts[-1] + 1] << 8 & _HAS_MASK:
-            count = blocks.counts[index]
-            mask_size = _decode_mask(records, offset, blocks.is_base_zero[index, :count], is_masked[index, :count])
-            if mask_size is None:
+        if size and data[starts[-1] + 1] << 8 & _HAS_MASK:
+            masks[index] = np.zeros(count := blocks.counts[index], bool)
+            if (mask_size := _decode_mask(data, offset, blocks.is_base_zero[index, :count], masks[index])) is None:
                 return None
             offset += mask_size
-    if offset != len(records):
+    if offset != len(data):
         return None
-    scale_bits = np.zeros(len(values), np.int64)
-    for count in np.unique(blocks.counts[is_changed]).tolist():
-        is_selected = is_changed & (blocks.counts == count)
-        offsets = np.array(starts)[is_selected, None] + np.arange(SCALE_BYTES + 4 * _count_words(count))
-        rows = np.frombuffer(records, np.uint8)[offsets]
-        scale_bits[is_selected] = rows[:, :SCALE_BYTES].view("<u2")[:, 0]
-        codes = rows[:, None, SCALE_BYTES:].view("<u4") >> _CODE_SHIFTS & 3
-        values[is_selected, :count] = _LEVELS[codes.reshape(len(rows), -1)[:, :count]]
-    _rotate_blocks(blocks, values, seed, is_inverse=True)
-    scales = ((scale_bits % _HAS_MASK + _SCALE_BIAS) << _SCALE_SHIFT).view(np.float64)
-    return np.where(is_masked, 0.0, values * scales[:, None])
+    padded = data + bytes(_WHOLE_RECORD_BYTES)
+    windows = np.ndarray((len(data) + 1, _WHOLE_RECORD_BYTES), np.uint8, padded, strides=(1, 1))
+    return Records(windows[starts], is_changed, _hash_sign_words(blocks.positions, seed), masks)
+
+
+def decode_records(blocks: Blocks, encodings: Sequence[Records]) -> list[NDArray[np.float64]]:
+    """Return a row of differences for each block, for each of several encodings of the same blocks.
+
+    In memory each block is a column, so that every operation runs over long contiguous arrays.
+    """
+    rows = np.concatenate([item.rows for item in encodings])
+    is_changed = np.concatenate([item.is_changed for item in encodings])
+    sign_words = np.concatenate([item.sign_words for item in encodings])
+    counts = np.tile(blocks.counts, len(encodings))
+    values = _decode_whole_blocks(rows[:, SCALE_BYTES:], sign_words)
+    for count in set(blocks.counts.tolist()) - {BLOCK_SIZE}:
+        is_selected = counts == count
+        words = rows[is_selected, None, SCALE_BYTES : SCALE_BYTES + 4 * _count_words(count)].view("<u4")
+        levels = _LEVELS[(words >> _CODE_SHIFTS & 3).reshape(len(words), -1)[:, :count]]
+        signs = _expand_signs(sign_words[is_selected])
+        for step in reversed(range(_ROTATION_COUNT)):
+            rotate_values_back(levels, signs[:, step, :count])
+        values[:count, is_selected] = levels.T
+    scale_bits = rows[:, :SCALE_BYTES].view("<u2")[:, 0].astype(np.int64)
+    differences = values.astype(np.float64)
+    differences *= ((scale_bits % _HAS_MASK + _SCALE_BIAS) << _SCALE_SHIFT).view(np.float64) * is_changed
+    results = [*differences.T.reshape(len(encodings), -1, BLOCK_SIZE)]
+    for result, encoding in zip(results, encodings, strict=True):
+        for index, is_masked in encoding.masks.items():
+            result[index, : len(is_masked)][is_masked] = 0
+    return results
+
+
+def _decode_whole_blocks(code_bytes: NDArray[np.uint8], sign_words: NDArray[np.uint32]) -> Float32Array:
+    """Return a column of unscaled values for each row of the arguments.
+
+    Without the norms every value is an integer that float32 holds exactly, so the order of the stages has no effect.
+    Only the last stage can exceed 16 bits.
+    """
+    half_words = np.ascontiguousarray(code_bytes.view("<i2").reshape(-1, _SIGN_WORD_COUNT, 2).T)
+    codes = (half_words[:, None] >> np.arange(0, 16, 2, dtype=np.int16)[:, None, None]).reshape(BLOCK_SIZE, -1)
+    small_level, large_level = int(_LEVELS[0]), int(_LEVELS[1])
+    values = ((codes & 1) * (large_level - small_level) + small_level) * (1 - (codes & 2))
+    half_words = np.ascontiguousarray(sign_words.view("<i2").reshape(-1, _SIGN_WORD_COUNT, 2).T)
+    # The arithmetic shift turns a bit into 0 or -1.
+    signs = half_words[:, None] << np.arange(15, -1, -1, dtype=np.int16)[:, None, None] >> 15 | 1
+    first_signs, second_signs = signs.reshape(_ROTATION_COUNT, BLOCK_SIZE, -1)
+    strides = [2**stage for stage in range(BLOCK_SIZE.bit_length() - 1)]
+    values = _transform_columns(_transform_columns(values, strides) * second_signs, strides[:-1])
+    result: Float32Array = _transform_columns(values.astype(np.float32), strides[-1:])
+    result *= first_signs
+    result *= 1 / BLOCK_SIZE
+    return result
+
+
+def _transform_columns(values: NDArray[Any], strides: list[int]) -> NDArray[Any]:
+    """Apply the stages of the Hadamard transform that pair the rows at `strides`. This overwrites `values`."""
+    other = np.empty_like(values)
+    for stride in strides:
+        pairs, results = (array.reshape(BLOCK_SIZE // (2 * stride), 2, -1) for array in (values, other))
+        np.add(pairs[:, 0], pairs[:, 1], out=results[:, 0])
+        np.subtract(pairs[:, 0], pairs[:, 1], out=results[:, 1])
+        values, other = other, values
+    return values
 
 
 def _count_words(count: CountT) -> CountT:
     return -(-count // len(_CODE_SHIFTS))
 
 
-def _rotate_blocks(blocks: Blocks, values: Float32Array, seed: int, *, is_inverse: bool) -> None:
-    words = hash_positions((blocks.positions[:, None] + np.arange(_SIGN_WORD_COUNT)).astype(np.uint32), seed)
-    bits = (words[:, None, :] >> np.arange(32, dtype=np.uint32)[:, None] & 1).astype(np.int8)
-    signs = 1 - 2 * bits.reshape(len(values), _ROTATION_COUNT, BLOCK_SIZE)
+def _hash_sign_words(positions: NDArray[np.int64], seed: int) -> NDArray[np.uint32]:
+    return hash_positions((positions[:, None] + np.arange(_SIGN_WORD_COUNT)).astype(np.uint32), seed)
+
+
+def _expand_signs(sign_words: NDArray[np.uint32]) -> NDArray[np.int8]:
+    """Return 1 or -1 for each block, rotation and element."""
+    bits = (sign_words[:, None, :] >> np.arange(32, dtype=np.uint32)[:, None] & 1).astype(np.int8)
+    return np.asarray(1 - 2 * bits.reshape(len(sign_words), _ROTATION_COUNT, BLOCK_SIZE))
+
+
+def _rotate_blocks(blocks: Blocks, values: Float32Array, seed: int) -> None:
+    signs = _expand_signs(_hash_sign_words(blocks.positions, seed))
     for count in np.unique(blocks.counts).tolist():
         is_selected = blocks.counts == count
         rows = values[is_selected, :count]
         for step in range(_ROTATION_COUNT):
-            if is_inverse:
-                rotate_values_back(rows, signs[is_selected, -1 - step, :count])
-            else:
-                rotate_values(rows, signs[is_selected, step, :count])
+            rotate_values(rows, signs[is_selected, step, :count])
         values[is_selected, :count] = rows
 
 

@@ -9,7 +9,7 @@ A decoder returns None for malformed input.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -31,6 +31,8 @@ NARROW_CODE_BITS = range(3, 8)
 _SEED_BYTES = 8
 _STEP_SHIFT = 47
 _MIN_STEP, _MAX_STEP = 2.0**-1022, 2.0**1012
+# The int2 updates of a small chunk are decoded together, up to a size that stays in the cache.
+_INT2_GROUP_BLOCK_COUNT = 512
 _VARIANCE_NAME = re.compile(r"(^|[._/])var(iance)?\Z")
 
 
@@ -86,14 +88,16 @@ def quantize_differences(quantization: Quantization, differences: Buffer, base: 
 
 def sum_codes(quantization: Quantization, inputs: CodeInputs, base: Buffer, /) -> bytes | None:
     """Return the float64 sums of the weighted differences of all runs."""
-    sums = np.zeros(_find_blocks(quantization)[1].sum())
-    for encoded, sample_count, scale, code_bits in inputs:
-        differences = _decode_differences(quantization._replace(code_bits=code_bits), encoded, base)
-        if differences is None:
+    shape = len(_find_blocks(quantization)[1]), get_block_size(quantization.code_bits)
+    sums = np.zeros(shape, order="F" if quantization.code_bits == 2 else "C")
+    decoded = _decode_rows(quantization, [(encoded, code_bits) for encoded, *_, code_bits in inputs], base)
+    for rows, (_, sample_count, scale, _) in zip(decoded, inputs, strict=True):
+        if rows is None:
             return None
         with np.errstate(all="ignore"):
-            sums += sample_count * (1.0 if scale is None else scale) * differences
-    return sums.tobytes()
+            rows *= sample_count * (1.0 if scale is None else scale)
+            sums += rows
+    return _join_rows(quantization, sums).tobytes()
 
 
 def average_sums(inputs: KernelInputs, divisor: float, limit: float, /) -> bytes | None:
@@ -105,9 +109,9 @@ def average_sums(inputs: KernelInputs, divisor: float, limit: float, /) -> bytes
 
 def apply_codes(quantization: Quantization, encoded: Buffer, base: Buffer, exact: Buffer, /) -> bytes | None:
     """Return the chunk: base plus the differences inside the runs, and the bytes of `exact` between them."""
-    differences = _decode_differences(quantization, encoded, base)
-    if differences is None:
+    if (rows := next(_decode_rows(quantization, [(encoded, quantization.code_bits)], base))) is None:
         return None
+    differences = _join_rows(quantization, rows)
     chunk, is_exact = bytearray(base), bytearray(b"\1") * len(base)
     for values, flags in zip(view_runs(quantization, chunk), view_runs(quantization, is_exact), strict=True):
         run_differences, differences = differences[: len(values)], differences[len(values) :]
@@ -210,17 +214,33 @@ def _unpack_codes(packed: NDArray[np.int8], code_bits: int) -> NDArray[np.int8]:
     return np.asarray(codes << 8 - code_bits >> 8 - code_bits)
 
 
-def _decode_differences(quantization: Quantization, encoded: Buffer, base: Buffer) -> NDArray[np.float64] | None:
-    counts = _find_blocks(quantization)[1]
+def _decode_rows(
+    quantization: Quantization, encodings: Sequence[tuple[Buffer, int]], base: Buffer
+) -> Iterator[NDArray[np.float64] | None]:
+    """For each (encoding, its code_bits), yield a row of differences per block. None ends a malformed sequence."""
+    counts, is_int2 = _find_blocks(quantization)[1], quantization.code_bits == 2
+    blocks = _find_int2_blocks(quantization, base) if is_int2 else None
     bitmap_size = -(-len(counts) // 8)
-    header_size = bitmap_size + (_SEED_BYTES if quantization.code_bits == 2 else 0)
-    if len(encoded) < header_size:
-        return None
-    is_changed = np.unpackbits(np.frombuffer(encoded, np.uint8), count=len(counts), bitorder="little").view(bool)
-    records = bytes(encoded[header_size:])
-    if quantization.code_bits == 2:
+    header_size = bitmap_size + _SEED_BYTES * is_int2
+    group: list[int2.Records] = []
+    for number, (encoded, code_bits) in enumerate(encodings, 1):
+        if len(encoded) < header_size:
+            yield None
+            return
+        is_changed = np.unpackbits(np.frombuffer(encoded, np.uint8), count=len(counts), bitorder="little").view(bool)
+        data = bytes(encoded[header_size:])
+        if blocks is None:
+            yield _decode_records(data, counts, is_changed, code_bits)
+            continue
         seed = int.from_bytes(encoded[bitmap_size:header_size], "little")
-        rows = int2.decode_records(_find_int2_blocks(quantization, base), is_changed, records, seed)
-    else:
-        rows = _decode_records(records, counts, is_changed, quantization.code_bits)
-    return None if rows is None else np.asarray(rows[np.arange(rows.shape[1]) < counts[:, None]])
+        if (records := int2.parse_records(blocks, is_changed, data, seed)) is None:
+            yield None
+            return
+        group.append(records)
+        if number == len(encodings) or len(group) * len(counts) >= _INT2_GROUP_BLOCK_COUNT:
+            yield from int2.decode_records(blocks, group)
+            group = []
+
+
+def _join_rows(quantization: Quantization, rows: NDArray[np.float64]) -> NDArray[np.float64]:
+    return np.asarray(rows[np.arange(rows.shape[1]) < _find_blocks(quantization)[1][:, None]])
