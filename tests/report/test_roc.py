@@ -93,3 +93,20 @@ def test_invalid_samples_are_refused(labels, scores, options, message):
 def test_site_without_samples_and_column_vectors_are_accepted():
     assert not np.any(pool_histograms([], []))
     assert estimate_auc(*pool_histograms([0, 1], [[-np.inf], [np.inf]], from_logits=True)).auc == 1
+
+
+def test_interval_covers_the_true_auc_with_few_positives():
+    generator, labels, covered_count = np.random.default_rng(0), np.arange(110) < 10, 0
+    shift = statistics.NormalDist().inv_cdf(0.85) * math.hypot(1, 2.5)
+    for _ in range(1000):
+        scores = generator.normal(shift * labels, np.where(labels, 2.5, 1))
+        estimate = estimate_auc(*pool_histograms(labels, scores, from_logits=True))
+        covered_count += estimate.lower_bound <= 0.85 <= estimate.upper_bound
+    assert covered_count >= 930
+
+
+def test_interval_contains_the_auc_of_scores_that_share_few_bins():
+    generator, labels = np.random.default_rng(0), np.arange(4000) < 2000
+    logits = -3 + 0.01 * generator.normal(1.5 * (labels - 0.5))
+    estimate = estimate_auc(*pool_histograms(labels, logits, from_logits=True))
+    assert estimate.lower_bound <= roc_auc_score(labels, logits) <= estimate.upper_bound

@@ -3,10 +3,13 @@
 A total or a margin must not reveal a hidden count. So along each axis, the index before each run of small counts is
 hidden too, and a hidden block always has a second row and column. The position selects them and not the value, which
 the choice would reveal. Arrays that may describe the same categories hide the same cells.
+
+The difference of two counts may be a count too, such as that of a cohort and its subset. If it is small, one is hidden.
 """
 
+import collections
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -17,6 +20,9 @@ from swarmledger.ledger.commands.statistic_records import Statistic
 from swarmledger.ledger.commands.statistics import describe_missing_total, describe_statistic
 from swarmledger.report.records import PooledStatistic, RocCurve
 from swarmledger.report.roc import estimate_auc, list_curve_points
+
+_ArrayKey = tuple[str, str]
+"""The names of a statistic and of its array."""
 
 
 def collect_statistics(
@@ -44,12 +50,20 @@ def collect_statistics(
                 curves.append((RocCurve(table.name, table.members, *counts, *estimate, points), counts))
         if table.sums:
             tables.append(table)
+    totals = [_sum_counts(item) for table in tables for item in map(np.array, table.sums.values()) if _is_count(item)]
     hidden_values = hide_small_counts(tables, min_count)
+    shown_counts: list[tuple[int, int]] = []
     # With one curve for each of several classes, the other classes' counts would reveal that of a rare one.
     for curve, counts in curves:
-        if min_count > 1 and (sum(counts) in omitted_totals or not hidden_values.isdisjoint(counts)):
+        differences = [count - total for count in (*counts, sum(counts)) for total in totals]
+        differences += (counts[index] - other[index] for other in shown_counts for index in (0, 1))
+        has_small_difference = any(0 < abs(difference) < min_count for difference in differences)
+        reveals_hidden_count = sum(counts) in omitted_totals or not hidden_values.isdisjoint(counts)
+        if min_count > 1 and (reveals_hidden_count or has_small_difference):
             notes.append(f"Omitted: the counts of the ROC curve {curve.name!r}, which could reveal a hidden one.")
             _hide_class_counts(curve)
+        else:
+            shown_counts.append(counts)
     return tables, [curve for curve, _ in curves]
 
 
@@ -76,13 +90,48 @@ def hide_small_counts(tables: Sequence[PooledStatistic], min_count: int) -> set[
             for group in [group for group in groups if group[0] & keys]:
                 keys, arrays = keys | group[0], arrays + group[1]
             groups = [*(group for group in groups if not group[0] & keys), (keys, arrays)]
+    all_values = {(table.name, name): np.array(item) for table in tables for name, item in table.sums.items()}
+    counts = {key: item for key, item in all_values.items() if _is_count(item)}
+    close_cells, close_totals = _find_close_cells(counts, min_count), _find_close_totals(counts, min_count)
     for _, arrays in groups:
-        values = [np.array(table.sums[name]) for table, name in arrays]
-        is_hidden = _add_complements(np.any([(item < min_count) & _is_count(item) for item in values], axis=0))
+        array_keys = [(table.name, name) for table, name in arrays]
+        values = [all_values[key] for key in array_keys]
+        is_small = np.zeros(values[0].shape, bool)
+        for key in counts.keys() & array_keys:
+            is_small |= (counts[key] < min_count) | close_cells[key]
+        if not is_small.any() and not close_totals.isdisjoint(array_keys):
+            is_small.flat[-1] = True
+        is_hidden = _add_complements(is_small)
         for (table, name), item in zip(arrays, values, strict=True):
             hidden_values.update(item[is_hidden].tolist())
             table.sums[name] = np.where(is_hidden, np.array(None), item.astype(object)).tolist()
     return hidden_values
+
+
+def _find_close_cells(counts: Mapping[_ArrayKey, NDArray[Any]], min_count: int) -> dict[_ArrayKey, Any]:
+    """Flag the cells that differ slightly from an earlier array, if one of both may count a subset of the other."""
+    flags, earlier_arrays = {}, collections.defaultdict[tuple[int, ...], list[NDArray[Any]]](list)
+    for key, item in counts.items():
+        differences = np.reshape(earlier_arrays[item.shape], (-1, item.size)) - item.ravel()
+        distances = np.abs(differences[(differences >= 0).all(axis=1) | (differences <= 0).all(axis=1)])
+        flags[key] = ((distances > 0) & (distances < min_count)).any(axis=0).reshape(item.shape)
+        earlier_arrays[item.shape].append(item)
+    return flags
+
+
+def _find_close_totals(counts: Mapping[_ArrayKey, NDArray[Any]], min_count: int) -> set[_ArrayKey]:
+    """Of two arrays whose totals differ slightly, return the one with fewer cells, or else the later one."""
+    keys, totals = set(), set[int]()
+    for key, item in sorted(counts.items(), key=lambda pair: -pair[1].size):
+        total = _sum_counts(item)
+        if any(0 < abs(total - other) < min_count for other in totals):
+            keys.add(key)
+        totals.add(total)
+    return keys
+
+
+def _sum_counts(counts: NDArray[Any]) -> int:
+    return sum(map(int, counts.ravel().tolist()))
 
 
 def _is_count(values: NDArray[Any]) -> bool:
