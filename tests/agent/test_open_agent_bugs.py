@@ -7,7 +7,6 @@ import time
 from unittest import mock
 
 import pytest
-import safetensors.numpy
 
 from swarmledger.agent.access import grant_access
 from swarmledger.agent.config import AgentConfig
@@ -18,11 +17,11 @@ from swarmledger.agent.study import StudyTrainer
 from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.site.directory import Site
-from tests.agent.studies import approve_code, create_study, propose_code
+from tests.agent.studies import propose_code
 from tests.agent.test_isolation import run_shell_script
 from tests.agent.test_reports import send_report
 from tests.support.certificates import Authority
-from tests.support.cluster import compute_update, create_weights, run_command, run_json_command, wait_until
+from tests.support.cluster import run_command, wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -126,25 +125,6 @@ def test_shipped_code_cannot_change_the_other_files_of_the_agents_user(peer, cre
     (path := tmp_path / "sitecustomize.py").touch()
     run_shell_script(peer, create_agent, code_directory, f"echo changed > {shlex.quote(str(path))}; touch result")
     assert path.read_text() == ""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revocation withdraws no accepted update")
-def test_pending_update_of_revoked_code_is_not_merged(create_consortium, code_directory):
-    study = create_study(create_consortium(2), "study", code_directory, round_interval_seconds=600)
-    approve_code(study[1])
-    round_number = study.get_committed_round() + 1
-    base_model_hash, code_hash = (
-        study[0].get_entry(round_number - 1)["model_hash"],
-        study[0].get_status()["code"]["hash"],
-    )
-    body = safetensors.numpy.save(compute_update(create_weights(), "site", round_number))
-    query = {"base_model_hash": base_model_hash, "sample_count": 100, "code_hash": code_hash}
-    wait_until(lambda: study[0].put_update(round_number, body, **query))
-    run_json_command("code", "revoke", study[0].path)
-    wait_until(lambda: study[1].put_update(round_number, body, **query))
-    path = f"/v1/rounds/{round_number}/update"
-    wait_until(lambda: study[0].request("GET", path)["state"] != "pending", "the outcome")
-    assert study[0].request("GET", path)["state"] != "merged"
 
 
 @pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the default URL has a host that is not certified")

@@ -7,13 +7,14 @@ import urllib.request
 
 import psutil
 import pytest
+import safetensors.numpy
 
 from swarmledger.cli import code as code_commands
 from swarmledger.client.http import HttpStatusError
 from swarmledger.code.approvals import ApprovalStore
 from swarmledger.site.directory import Site
-from tests.agent.studies import create_study, propose_code, wait_for_agent_state
-from tests.support.cluster import run_command, run_json_command, wait_until
+from tests.agent.studies import approve_code, create_study, propose_code, wait_for_agent_state
+from tests.support.cluster import compute_update, create_weights, run_command, run_json_command, wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -223,3 +224,29 @@ def test_restore_undoes_no_revocation_of_unapproved_code(create_cluster, code_di
     peer.wait_for_state("ready")
     with pytest.raises(HttpStatusError, match="is suspended"):
         submit_update(peer)
+
+
+@pytest.mark.parametrize("is_secure", [False, True])
+def test_pending_update_of_revoked_code_is_not_merged(create_consortium, code_directory, is_secure):
+    settings = {"round_interval_seconds": 600, "secure_aggregation": is_secure, "min_updates": 3}
+    study = create_study(create_consortium(4), "study", code_directory, **settings)
+    for peer in study[1:]:
+        approve_code(peer)
+    wait_until(lambda: all(len(peer.get_status()["members"]) == 4 for peer in study), "all members")
+    round_number, code_hash = study.get_committed_round() + 1, study[0].get_status()["code"]["hash"]
+    base_model_hash = study[0].get_entry(round_number - 1)["model_hash"]
+
+    def submit_update(peer):
+        body = safetensors.numpy.save(compute_update(create_weights(), peer.name, round_number))
+        query = {"base_model_hash": base_model_hash, "sample_count": 100, "code_hash": code_hash}
+        wait_until(lambda: peer.put_update(round_number, body, **query))
+
+    submit_update(study[0])
+    wait_until(lambda: study[0].has_update(round_number), "the pending update")
+    run_json_command("code", "revoke", study[0].path)
+    for peer in study[1:]:
+        submit_update(peer)
+    wait_until(lambda: study[0].get_status()["committed_round"] >= round_number, "the entry")
+    merged_names = {update["member"] for update in study[0].get_entry(round_number)["updates"]}
+    assert merged_names == {peer.name for peer in study[1:]}
+    assert study[0].request("GET", f"/v1/rounds/{round_number}/update")["state"] == "excluded"

@@ -51,6 +51,11 @@ class ApprovalReader:
             )
             peer.code_approvals = {code: approval for code, (approval, _) in results.items()}
             peer.code_prohibitions = {code: PROHIBITIONS.get(item) for code, item in peer.code_approvals.items()}
+            code = peer.history.state.settings.code
+            if code and peer.code_prohibitions.get(code) and peer.data.session.own_update.header is not None:
+                logger.warning("withdrawing this site's pending update: %s", peer.code_prohibitions[code])
+                peer.data.session.own_update.close()
+                peer.stepper.wake()
             errors = {error for _, error in results.values() if error}
             for error in errors - self._errors:
                 logger.error("cannot determine whether this site permits the code: %s", error)
