@@ -8,6 +8,6 @@ Found by a model acting as tester of the rule for first sums, whose extension to
 
 **Fix.** The study's draft stands in for an unreadable genesis. The first sum of an unreadable study is unknown, which refuses a proposal of its model only if that proposal or the study's founding was secure.
 
-**Limit.** If the unreadable study turned secure aggregation on later, only the other sites know that.
+**Follow-up.** An unreadable study that had turned secure aggregation on later counted as plain. The peer now records that switch, or its proposal, in the empty file `secure` of the study's directory. Counting every unreadable study as secure would have brought back the first symptom.
 
-**Test.** `test_damaged_genesis_blocks_no_plain_study` in `tests/consortium/test_first_sums.py`
+**Test.** `test_damaged_genesis_blocks_no_plain_study` and `test_unreadable_study_still_counts_as_secure_after_a_late_switch` in `tests/consortium/test_first_sums.py`

@@ -4,6 +4,8 @@ import pytest
 
 from harness.polling import wait_until
 from harness.processes import run_command
+from swarmledger.consortium.first_sums import read_first_sum
+from swarmledger.storage.disk import DATABASE_NAME
 from tests.consortium.test_founding import get_error
 
 pytestmark = pytest.mark.slow
@@ -51,3 +53,19 @@ def test_late_switch_is_refused_once_the_other_study_has_unset_min_first_updates
     first.start_trainers(first[:3])
     wait_until(lambda: first[0].get_status()["last_merged_round"], "the first merge")
     assert "the same initial model" in get_error("study", "set", second[0].path, "secure_aggregation=true")
+
+
+@pytest.mark.parametrize("damaged_name", ["genesis.json", f"data/{DATABASE_NAME}"])
+def test_unreadable_study_still_counts_as_secure_after_a_late_switch(create_consortium, damaged_name):
+    consortium = create_consortium(3)
+    first = consortium.create_study("first", min_updates=3)
+    for peer in first[:2]:
+        run_command("study", "set", peer.path, "secure_aggregation=true")
+    wait_until(lambda: first[0].get_status()["secure_aggregation"], "the setting")
+    consortium[0].stop()
+    for path in first[0].path.glob(f"{damaged_name}*"):
+        path.write_bytes(b"")
+    assert read_first_sum(first[0].path).is_secure
+    if damaged_name == "genesis.json":
+        consortium.start(consortium[:1])
+        assert "the same initial model" in get_error(*consortium.list_creation_arguments("second"))

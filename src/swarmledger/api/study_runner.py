@@ -11,6 +11,7 @@ import contextlib
 import functools
 import logging
 import math
+import os
 from collections.abc import AsyncIterator, Callable
 
 import msgspec
@@ -31,6 +32,7 @@ from swarmledger.consortium.first_sums import (
     FirstSum,
     check_late_secure_aggregation,
     describe_first_sum,
+    is_or_becomes_secure,
     read_first_sum,
 )
 from swarmledger.consortium.reconciler import MemberReconciler
@@ -47,7 +49,7 @@ from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol.model_copy_count import CopyId, decode_missing_rounds
 from swarmledger.protocol.requests import ResumeRequest
 from swarmledger.runtime.tasks import Signal
-from swarmledger.site.directory import DELETED_NAME, RESTORED_NAME, SUSPENSION_NAME, Site
+from swarmledger.site.directory import DELETED_NAME, RESTORED_NAME, SECURE_NAME, SUSPENSION_NAME, Site
 from swarmledger.site.model_file import ModelFile
 from swarmledger.site.studies import delete_models, record_final_decisions
 from swarmledger.storage.models import ModelFiles, create_layout, get_model_name
@@ -338,6 +340,8 @@ class StudyRunner:
                 check_late_secure_aggregation, site, peer.history, self._find_history
             )
             reconciler = MemberReconciler(root, peer, self.find_study)
+            if not peer.history.genesis.settings.secure_aggregation:
+                peer.tasks.start_task(self._record_secure_switch(peer))
             if is_restored:
                 await asyncio.to_thread(self._remove_file, RESTORED_NAME)
             if (self._resumed_at == -math.inf and not self._is_check) or _needs_members(peer):
@@ -360,6 +364,15 @@ class StudyRunner:
         self._usage.reservation = Reservation()
         await asyncio.to_thread(self._write_suspension)
         logger.info("suspended until a request arrives")
+
+    async def _record_secure_switch(self, peer: Peer) -> None:
+        """The rule for first sums needs this fact also while the study's ledger is unreadable."""
+        await peer.stepper.wait_until(lambda: is_or_becomes_secure(peer.history.state))
+        while not await asyncio.to_thread(os.path.exists, path := self.site.path / SECURE_NAME):
+            try:
+                await asyncio.to_thread(write_file, path, b"")
+            except (SwarmLedgerError, OSError):
+                await asyncio.sleep(_RESTART_DELAY_RANGE_SECONDS[1])
 
     def _open_directory(self) -> tuple[StudyDisk, bool]:
         """Return the disk, and whether it was restored."""

@@ -17,7 +17,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.secure_mode import is_secure_after
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.site.directory import DRAFT_NAME, GENESIS_NAME, Site, read_genesis
+from swarmledger.site.directory import DRAFT_NAME, GENESIS_NAME, SECURE_NAME, Site, read_genesis
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.studies import has_genesis, list_study_paths
 from swarmledger.text import format_list
@@ -39,26 +39,32 @@ def list_related_paths(site: Site, templates: Sequence[Genesis]) -> list[Path]:
     return [path for path in paths if _read_template(path).model_hash in model_hashes]
 
 
+def is_or_becomes_secure(state: StudyState) -> bool:
+    changes = (item.proposal.change for item in state.command_state.proposals)
+    return state.settings.secure_aggregation or any(is_secure_after(change, False) for change in changes)
+
+
 def describe_first_sum(history: History, state: StudyState) -> FirstSum:
     """`state` includes the decisions of the open round."""
     genesis, first_rounds = history.genesis, history.retained.lineage.first_rounds
-    changes = (item.proposal.change for item in state.command_state.proposals)
-    is_secure = state.settings.secure_aggregation or any(is_secure_after(change, False) for change in changes)
     keys = None
     if history.is_complete and (first_rounds or state.is_finished):
         first_round = min((rounds[0] for rounds in first_rounds.values()), default=0)
         keys = frozenset(key for key, rounds in first_rounds.items() if rounds[0] == first_round)
     elif _waits_for_founders(genesis, state):
         keys = frozenset(founder.key for founder in genesis.founders)
-    return FirstSum(genesis.settings.name, is_secure, keys)
+    return FirstSum(genesis.settings.name, is_or_becomes_secure(state), keys)
 
 
 def read_first_sum(path: Path) -> FirstSum:
     """The study's peer must not run in this process. The sites of an unfounded or damaged study are unknown."""
+    was_secure = (path / SECURE_NAME).exists()
     if has_genesis(path):
         with contextlib.suppress(SwarmLedgerError), SiteReader(Site(path)) as reader:
-            return describe_first_sum(reader.history, reader.open_state)
-    return FirstSum(path.name, _read_template(path).settings.secure_aggregation, None)
+            first_sum = describe_first_sum(reader.history, reader.open_state)
+            # A damaged ledger may end before the switch to secure aggregation.
+            return first_sum._replace(is_secure=True) if was_secure and reader.database_error else first_sum
+    return FirstSum(path.name, was_secure or _read_template(path).settings.secure_aggregation, None)
 
 
 def find_first_sum_keys(related: Sequence[FirstSum], templates: Sequence[Genesis]) -> frozenset[Key] | None:

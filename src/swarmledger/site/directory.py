@@ -49,6 +49,7 @@ DRAFT_NAME = "draft.json"
 SUSPENSION_NAME = "suspended.json"
 RESTORED_NAME = "restored"
 DELETED_NAME = "deleted"
+SECURE_NAME = "secure"
 _LOCK_NAME = "peer.lock"
 _SEEDS_NAME = "seeds.txt"
 _FILE_NAMES = CONFIG_NAME, MEMBER_NAME, IDENTITY_KEY_NAME, API_TOKEN_NAME, READ_TOKEN_NAME, GENESIS_NAME
@@ -179,7 +180,7 @@ class Site:
         """Refuse an output file that would replace a part of this site."""
         local_names = TOKENS_NAME, CODE_APPROVALS_NAME, AGENT_CONFIG_NAME, AGENT_LOCK_NAME, _SEEDS_NAME, _LOCK_NAME
         names = *_FILE_NAMES, DATA_NAME, PERMISSIONS_NAME, *local_names
-        study_names = *names, DRAFT_NAME, SUSPENSION_NAME, RESTORED_NAME, DELETED_NAME
+        study_names = *names, DRAFT_NAME, SUSPENSION_NAME, RESTORED_NAME, DELETED_NAME, SECURE_NAME
         study_paths = {config_path.parent for config_path in self.root_path.glob(f"{STUDIES_NAME}/*/{CONFIG_NAME}")}
         own_paths = [parent / name for parent in {self.path, self.root_path} for name in names]
         own_paths += [parent / name for parent in study_paths for name in study_names]
