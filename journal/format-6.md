@@ -106,6 +106,14 @@ The check of requests and a fixed table for format 5 need no new format, and sho
 
 A genesis and an audit bundle already have their study's format ([the fix](bug-next-release-writes-unreadable-files.md)).
 
+### 9. Statistics and update hashes reveal less
+
+**Bugs.** A float total's last digits can reveal a small site's value. A plain `update_hash` shows that a site sent one file to two studies.
+
+**Rule.** A float array's definition has a `precision`, a power of two that its submitters choose. Each site rounds to it before it masks, so the total has no lower digits, and a lane needs 16 bytes instead of 263. A plain entry gets the keyed `update_hash` of secure ones. That alone does not unlink two studies, because the headers' distances and metrics are equal too.
+
+Until then, peers and views work around two bugs of item 3: a peer does not sign another site's retraction, and the scores are recomputed from the log. Delete both for studies of format 6.
+
 ## Left out
 
 | Candidate | Why |

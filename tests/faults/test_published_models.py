@@ -183,3 +183,26 @@ def test_local_buffers_of_a_plain_state_dict_are_not_published(create_cluster, t
     run_json_command(*arguments, "--name", "recorded")
     for name in ("named", "recorded"):
         assert_weights(Client(peer.path), expected, name)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_same_site", [True, False])
+def test_scores_and_retraction_follow_the_site_after_a_key_replacement(create_cluster, tmp_path, is_same_site):
+    cluster = create_cluster(3, start_paused=True)
+    publish_weights(cluster[2], create_weights(), tmp_path / "local.safetensors")
+    Client(cluster[2].path).submit_published_evaluation(NAME, {"auc": 0.5, "loss": 2})
+    cluster[2].kill()
+    (new_peer := cluster.add_site(cluster[2].name)).start()
+    options = () if is_same_site else ("--site-id", "new")
+    for peer in cluster[:2]:
+        run_json_command("member", "replace", peer.path, new_peer.name, new_peer.path / "member.json", *options)
+    new_peer.wait_for_state("paused")
+    Client(new_peer.path).submit_published_evaluation(NAME, {"auc": 0.75})
+    expected = [{"auc": 0.75, "loss": 2}] if is_same_site else [{"auc": 0.75}, {"auc": 0.5, "loss": 2}]
+    models = Client(cluster[0].path).list_published_models()
+    assert list(list_scores(models)[NAME].values()) == expected
+    assert run_json_command("model", "list", cluster[0].path)["models"] == models
+    if is_same_site:
+        with pytest.raises(HarnessError, match=f"only '{new_peer.name}' can retract"):
+            run_json_command("model", "retract", cluster[0].path, NAME)
+    run_json_command("model", "retract", (new_peer if is_same_site else cluster[0]).path, NAME)

@@ -221,3 +221,33 @@ def test_studies_of_a_consortium_have_separate_statistics(tmp_path):
         assert len({payload for study in studies for payload in list_payloads(study[0])}) == 6
     finally:
         consortium.close()
+
+
+@pytest.mark.slow
+def test_three_totals_that_determine_the_values_of_one_site_are_refused(create_cluster):
+    cluster = create_cluster(5, start_paused=True)
+    names = [peer.name for peer in cluster]
+    for start in (0, 2):
+        arrays = [{"counts": [start + index + 1]} for index in range(3)]
+        submit_concurrently(
+            cluster.peers[start : start + 3], f"total-{start}", arrays, members=names[start : start + 3]
+        )
+    members = [*names[:2], *names[3:]]
+    assert_refused(cluster[0], "invalid_statistics", "combination", "third", {"counts": [7]}, members)
+    Client(cluster[0].path).submit_statistics("third", {"ages": [70]}, members)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_in_entry", [False, True])
+def test_renamed_array_is_recognized_by_its_values(create_cluster, is_in_entry):
+    cluster = create_cluster(4, start_paused=True)
+    submit_concurrently(cluster.peers[:3], "first", members=[peer.name for peer in cluster[:3]])
+    if is_in_entry:
+        for peer in cluster[:3]:
+            run_json_command("study", "resume", peer.path)
+        cluster.wait_for_all_voters()
+        wait_until(lambda: cluster[0].get_status()["committed_round"], "the entry")
+    for values in (SITE_ARRAYS[0]["labels"].astype(float), SITE_ARRAYS[0]["moments"].ravel()):
+        assert_refused(cluster[0], "invalid_statistics", "another name", "second", {"other": [1], "renamed": values})
+    submit_concurrently(cluster.peers, "second", [{"ages": [40, 50, 60]}] * 4)
+    assert get_sums(cluster[3], "second") == {"ages": [160, 200, 240]}

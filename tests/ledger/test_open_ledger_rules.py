@@ -5,9 +5,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from swarmledger.ledger.commands.model_records import RetractModel
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.governance import ReplaceMember
 from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
 from swarmledger.protocol import attestations
 from swarmledger.replica.actions import ValidateValue
@@ -33,17 +31,6 @@ def test_model_that_a_late_score_makes_the_best_is_retained():
     evaluations = tuple(study.create_evaluation(index, 0, auc=1.0) for index in range(2))
     commit_round(study, 0.5, 0.5, evaluations=evaluations)
     assert find_best_round(study) in study.history.retained.model_hashes
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a publication has its publisher's key, not its site ID")
-def test_other_member_cannot_retract_a_model_after_a_replacement_of_the_publishers_key():
-    study = Study(3)
-    study.commit_operation([2], PUBLICATION)
-    name = study.records[2].name
-    study.commit_change(ReplaceMember(name, study.keys[2], replace(study.records[3], name=name)))
-    expected = study.state.command_state.published_models
-    study.commit_operation([1], RetractModel(PUBLICATION.name))
-    assert study.state.command_state.published_models == expected
 
 
 @pytest.mark.xfail(

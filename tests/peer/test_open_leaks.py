@@ -8,18 +8,15 @@ import safetensors.numpy
 from nacl.public import PrivateKey
 
 from harness import HarnessError
-from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.signing import Signer
 from swarmledger.ledger.statistics import ArrayValues, add_payloads, create_layout, encode_arrays
 from swarmledger.masking.seeds import Keyring
 from swarmledger.masking.statistics import mask_payload
-from swarmledger.report.pooled import hide_small_counts
-from swarmledger.report.records import PooledStatistic
 from tests.cli.test_withdrawal import merge_updates
 from tests.client.conftest import found_study  # noqa: F401
 from tests.consortium.conftest import create_consortium  # noqa: F401
 from tests.ledger.builders import Study, hash_text
-from tests.ledger.test_statistics import create_counts, create_operations, get_statistic, submit_arrays
+from tests.ledger.test_statistics import create_counts, create_operations, get_statistic
 from tests.peer.test_contributions import SETTINGS
 from tests.peer.test_repeated_matrices import BASE, create_steps
 from tests.peer.test_sum_combinations import submit_steps
@@ -64,21 +61,6 @@ def test_identity_key_and_ledger_do_not_reveal_the_statistics_of_a_site():
     assert add_payloads(addition.payload, [-int.from_bytes(masks)]) != payload
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check compares two arrays of one name")
-@pytest.mark.parametrize(
-    ("earlier_selections", "selection", "array_name"),
-    [([0b00111, 0b11100], 0b11011, "counts"), ([0b00111], 0b01111, "renamed")],
-    ids=["three_totals", "renamed_array"],
-)
-def test_total_that_determines_the_values_of_one_site_is_refused(earlier_selections, selection, array_name):
-    study = Study(5)
-    for earlier in earlier_selections:
-        indices = [study.keys.index(key) for index, key in enumerate(study.state.members.keys) if earlier >> index & 1]
-        submit_arrays(study, indices, create_counts(1), name=f"total-{earlier}", selection=bytes([earlier]))
-    with pytest.raises(LedgerError):
-        create_operations(study, 0, create_counts(1, array_name=array_name), selection=bytes([selection]))
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has the total before rounding")
 def test_float_total_in_the_ledger_does_not_reveal_a_small_value():
     def add_values(*values):
@@ -87,13 +69,6 @@ def test_float_total_in_the_ledger_does_not_reveal_a_small_value():
         return add_payloads(first, map(int.from_bytes, others))
 
     assert add_values(1e12, 2e12, 1e-6) == add_values(1e12, 2e12, 2e-6)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report compares no two shown counts")
-def test_report_hides_one_of_two_counts_with_a_small_difference():
-    tables = [PooledStatistic(name, [], {"count": count}) for name, count in (("cohort", 522), ("adults", 519))]
-    hide_small_counts(tables, 10)
-    assert None in [table.sums["count"] for table in tables]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the default of min_updates stops growing at 3")

@@ -12,6 +12,7 @@ from swarmledger.ledger.commands.model_records import PublishModel, ScoreModel
 from swarmledger.ledger.commands.statistic_records import Definition, Statistic
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember
 from swarmledger.ledger.statistics import ArraySpec
+from swarmledger.ledger.views import describe_genesis
 from swarmledger.report.content import create_report
 from swarmledger.report.page import render_page
 from swarmledger.report.plots import create_plot
@@ -20,6 +21,7 @@ from swarmledger.report.records import PooledStatistic
 from swarmledger.report.rounds import summarize_rounds
 from swarmledger.report.rows import iterate_rows
 from swarmledger.report.scores import collect_score_cells
+from swarmledger.site.site_rounds import iterate_site_rounds
 from tests.ledger.builders import Study, hash_text
 from tests.ledger.test_privacy import BUDGET, reserve_steps
 
@@ -105,6 +107,7 @@ class RecordedStudy(Study):
             history=self.history,
             site=SimpleNamespace(config=SimpleNamespace(is_consortium_study=False)),
             fork=None,
+            open_state=self.state,
             check_database=lambda: None,
             check_history=lambda _: None,
             describe_round=lambda number: {"round": number},
@@ -167,3 +170,49 @@ def test_private_study_shows_each_epsilon_rounded_up():
     report = create_report(study.create_reader(), 0, 10, None)
     assert [row.value for row in iterate_rows(report) if row.section == "privacy"] == [0, 1.23451, 0]
     assert b"site-1</th><td>1.2346<" in render_page(report)
+
+
+def test_site_with_the_name_of_a_former_site_does_not_inherit_its_score():
+    study = RecordedStudy()
+    study.merge_updates({0: 0.5, 1: 0.5, 2: 0.5})
+    study.commit_operation([0], PublishModel("local", hash_text("local"), 4096))
+    study.commit_operation([2], ScoreModel("local", 900, {"auc": 0.6}))
+    study.commit_change(RemoveMember("site-2", study.keys[2]))
+    study.commit_change(AddMember(replace(study.records[3], name="site-2")))
+    cells = collect_score_cells(study.create_reader(), 1)
+    assert [cell.value for cell in cells if (cell.model, cell.site) == ("local", "site-2")] == []
+    study.commit_operation([3], ScoreModel("local", 100, {"auc": 0.9}))
+    cells = [cell for cell in collect_score_cells(study.create_reader(), 1) if cell.model == "local"]
+    values = {cell.site.partition(" site ")[0]: cell.value for cell in cells if cell.scope == "member"}
+    assert values == {"site-2": 0.9, "site-2 (former": 0.6}
+    assert [cell.value for cell in cells if cell.scope == "weighted_mean"] == [pytest.approx(0.63)]
+
+
+def test_rows_of_a_round_separate_two_sites_with_one_name():
+    study = RecordedStudy()
+    study.merge_updates({0: 0.5, 1: 0.5, 2: 0.6})
+    study.commit_change(RemoveMember("site-2", study.keys[2]))
+    study.commit_change(AddMember(replace(study.records[3], name="site-2")))
+    study.commit_entry(replace(study.create_entry(), evaluations=(study.create_evaluation(3, 0, auc=0.9),)))
+    rows = iterate_site_rounds([describe_genesis(study.history)], study.history, study.history.scoreboard)
+    values = {row.member[:8]: row.values["evaluation", "auc"] for row in rows}
+    assert values == {"site-0": 0.5, "site-1": 0.5, "site-2": 0.6, "site-2 (": 0.9}
+
+
+def test_report_hides_one_of_two_counts_with_a_small_difference():
+    tables = [PooledStatistic(name, [], {"count": count}) for name, count in (("cohort", 522), ("adults", 519))]
+    hide_small_counts(tables, 10)
+    assert None in [table.sums["count"] for table in tables]
+
+
+def test_small_differences_of_cells_totals_and_curves_are_hidden():
+    assert hide_arrays(cohort=[200, 300, 400], subset=[100, 150, 397])["subset"] == [100, None, None]
+    assert hide_arrays(labels=[200, 322], adults=519) == {"labels": [200, 322], "adults": None}
+    assert hide_arrays(labels=[200, 322], ages=[100, 200, 219]) == {"labels": [None, None], "ages": [100, 200, 219]}
+    unrelated = {"women": [200, 300], "men": [203, 100], "copy": [200, 300], "total": 500}
+    assert hide_arrays(**unrelated) == unrelated
+    labels = np.arange(300) < 100
+    cohort, subset = (
+        create_statistic(str(start), create_score_histograms(labels[start:], labels[start:] / 2)) for start in (0, 3)
+    )
+    assert [curve.positive_count for curve in collect_statistics([cohort, subset], 10, [])[1]] == [100, None]

@@ -14,11 +14,16 @@ from swarmledger.api.rounds import read_body
 from swarmledger.archive.file_store import MissingFileError
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.model_records import PublishedModel, RetractModel, ScoreModel
-from swarmledger.ledger.commands.published_models import describe_published_model
+from swarmledger.ledger.commands.published_models import describe_published_model, find_published_model
 from swarmledger.ledger.shared_files import FileId, get_model_id
 from swarmledger.peer.evaluations import require_own_evaluations
 from swarmledger.peer.file_copies import wait_for_copies
-from swarmledger.peer.published_models import get_published_model, publish_model, submit_model_operation
+from swarmledger.peer.published_models import (
+    get_published_model,
+    publish_model,
+    read_published_models,
+    submit_model_operation,
+)
 from swarmledger.peer.queries import refuse_if_forked, require_known_end, wait_for_leader_log
 from swarmledger.text import format_bytes
 
@@ -37,24 +42,28 @@ async def get_models(request: web.Request) -> web.Response:
     require_known_end(peer)
     await require_own_evaluations(peer)
     await wait_for_leader_log(peer)
-    models = peer.history.state.command_state.published_models
+    models = await read_published_models(peer)
     return create_json_response({"models": [describe_published_model(model) for model in models]})
 
 
 async def put_model(request: web.Request) -> web.Response:
     query = parse_query(request, _PublishQuery)
     file_id = FileId(bytes.fromhex(query.model_hash), request.content_length or 0)
-    return _create_response(await publish_model(request.app[PEER], query.name, file_id, read_body(request)))
+    return await _create_response(
+        request, await publish_model(request.app[PEER], query.name, file_id, read_body(request))
+    )
 
 
 async def delete_model(request: web.Request) -> web.Response:
-    return _create_response(await submit_model_operation(request.app[PEER], RetractModel(request.match_info["name"])))
+    return await _create_response(
+        request, await submit_model_operation(request.app[PEER], RetractModel(request.match_info["name"]))
+    )
 
 
 async def put_evaluation(request: web.Request) -> web.Response:
     body = await read_evaluation(request)
     operation = ScoreModel(request.match_info["name"], body.sample_count, body.metrics)
-    return _create_response(await submit_model_operation(request.app[PEER], operation))
+    return await _create_response(request, await submit_model_operation(request.app[PEER], operation))
 
 
 async def get_copies(request: web.Request) -> web.Response:
@@ -94,7 +103,8 @@ async def _get_file_id(request: web.Request) -> FileId:
     return get_model_id(model)
 
 
-def _create_response(model: PublishedModel) -> web.Response:
+async def _create_response(request: web.Request, model: PublishedModel) -> web.Response:
+    model = find_published_model(await read_published_models(request.app[PEER]), model.name) or model
     return create_json_response(describe_published_model(model))
 
 

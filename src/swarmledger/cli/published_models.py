@@ -16,6 +16,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.commands.published_models import describe_published_model
 from swarmledger.site.directory import Site
 from swarmledger.site.publication import Publication
+from swarmledger.site.published_scores import read_published_models
 from swarmledger.site.reader import SiteReader
 from swarmledger.text import format_list
 
@@ -93,7 +94,7 @@ def list_command(study_directory: Path, as_json: bool) -> None:
     with SiteReader(_open_study(study_directory)) as reader:
         reader.check_database()
         print_fork_notice(reader)
-        models = [describe_published_model(model) for model in reader.command_state.published_models]
+        models = [describe_published_model(model) for model in read_published_models(reader)]
     if as_json:
         print_json({"models": models})
         return

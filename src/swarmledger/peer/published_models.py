@@ -3,20 +3,30 @@
 from collections.abc import AsyncIterator
 
 from swarmledger.errors import RequestError
-from swarmledger.ledger.commands.model_records import ModelOperation, PublishedModel, PublishModel, ScoreModel
+from swarmledger.ledger.commands.model_records import (
+    ModelOperation,
+    PublishedModel,
+    PublishedModels,
+    PublishModel,
+    RetractModel,
+    ScoreModel,
+)
 from swarmledger.ledger.commands.published_models import change_models, check_model_operation, find_published_model
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.privacy import refuse_unnoised_values
 from swarmledger.peer.queries import (
+    read_commands,
     refuse_if_forked,
     require_admission,
+    require_history,
     require_known_end,
     require_membership,
     require_recovery,
     wait_for_leader_log,
 )
+from swarmledger.site.published_scores import may_mix_sites, separate_scores
 from swarmledger.text import format_bytes
 
 
@@ -43,6 +53,14 @@ async def submit_model_operation(peer: Peer, operation: ModelOperation) -> Publi
     return await get_published_model(peer, operation.name)
 
 
+async def read_published_models(peer: Peer) -> PublishedModels:
+    """Return the committed models, with each site's own scores."""
+    state = peer.history.state
+    if not may_mix_sites(peer.history, models := state.command_state.published_models):
+        return models
+    return separate_scores(peer.history, models, await read_commands(peer, state, ScoreModel))
+
+
 async def get_published_model(peer: Peer, name: str) -> PublishedModel:
     refuse_if_forked(peer)
     if find_published_model(peer.history.state.command_state.published_models, name) is None:
@@ -60,6 +78,23 @@ async def _check_request(peer: Peer, operation: ModelOperation) -> None:
     require_recovery(peer)
     await wait_for_leader_log(peer)
     _check_operation(peer, operation)
+    await _check_publishing_site(peer, operation)
+
+
+async def _check_publishing_site(peer: Peer, operation: ModelOperation) -> None:
+    """The ledger's rule knows only the publisher's key, and permits any member once that key is replaced."""
+    history = peer.history
+    model = find_published_model(history.state.command_state.published_models, operation.name)
+    if model is None or model.publisher_key in history.state.members:
+        return
+    if isinstance(operation, RetractModel) or (isinstance(operation, PublishModel) and model.is_retracted):
+        await require_history(peer, 0)
+        get_site_id = history.scoreboard.index.sites.get_site_id
+        site_id = get_site_id(model.publisher_key)
+        names = {item.key: item.name for item in history.state.members if get_site_id(item.key) == site_id}
+        if names and peer.key not in names:
+            message = f"only {min(names.values())!r} can retract or restore {model.name!r} while it is a member"
+            raise RequestError("invalid_model", message)
 
 
 def _check_operation(peer: Peer, operation: ModelOperation) -> None:

@@ -8,7 +8,9 @@ from typing import Any
 
 from swarmledger.consensus.proposer import VoterReport
 from swarmledger.errors import RequestError
+from swarmledger.ledger.commands.records import Command
 from swarmledger.ledger.entry import CommittedEntry
+from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.views import describe_entry, describe_genesis
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.view import get_peer_state, is_removal_unconfirmed
@@ -159,6 +161,20 @@ async def read_entry(peer: Peer, round_number: int) -> CommittedEntry:
     """Return the entry of a committed round after the genesis."""
     await require_history(peer, round_number)
     return (await peer.driver.read_entries(round_number, round_number))[0]
+
+
+async def read_commands(peer: Peer, state: StudyState, operation_type: type) -> list[Command]:
+    """Return the study's commands of one type up to `state`, in order. This reads the whole ledger."""
+    await require_history(peer, 0)
+    commands: list[Command] = []
+    round_number = 1
+    while round_number <= state.round:
+        if not (entries := await peer.driver.read_entries(round_number, state.round)):
+            raise RequestError("catching_up", f"this peer has not stored the entry of round {round_number} yet")
+        batch = (command for item in entries for command in item.entry.list_commands())
+        commands += (command for command in batch if isinstance(command.operation, operation_type))
+        round_number += len(entries)
+    return commands + [command for command in state.list_commands() if isinstance(command.operation, operation_type)]
 
 
 async def get_round(peer: Peer, round_number: int, wait_seconds: float = 0) -> dict[str, Any]:

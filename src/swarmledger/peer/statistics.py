@@ -23,6 +23,8 @@ from swarmledger.ledger.commands.statistics import (
     describe_missing_total,
     describe_statistic,
     find_statistic,
+    get_min_count,
+    may_have_total,
 )
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.members import MemberSet, normalize_name
@@ -31,6 +33,7 @@ from swarmledger.masking.statistics import compute_digest, mask_payload
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.privacy import refuse_unnoised_values
 from swarmledger.peer.queries import (
+    read_commands,
     refuse_if_forked,
     require_admission,
     require_history,
@@ -39,6 +42,7 @@ from swarmledger.peer.queries import (
     require_recovery,
     wait_for_leader_log,
 )
+from swarmledger.peer.statistic_exposure import find_aliases, isolates_sites, recover_own_arrays
 from swarmledger.text import format_list
 
 
@@ -96,6 +100,7 @@ async def _create_operation(
     index, digest = statistic.keys.index(peer.key), compute_digest(peer.signer, statistic, payload)
     if not statistic.digests[index]:
         await _check_site_differences(peer, statistic)
+        await _check_combinations(peer, statistic, arrays)
         return DeclareStatistic(name, digest, definition)
     if statistic.digests[index] != digest:
         raise RequestError(
@@ -116,6 +121,42 @@ async def _check_site_differences(peer: Peer, statistic: Statistic) -> None:
     if any(key not in state.members for item in earlier for key in item.keys):
         await require_history(peer, 0)
         check_differences(state, earlier, statistic, peer.history.scoreboard.index.sites.get_site_id)
+
+
+async def _check_combinations(peer: Peer, statistic: Statistic, arrays: Mapping[str, ArrayValues]) -> None:
+    """An open statistic counts if it precedes `statistic` or has this site's values, so two never block each other."""
+    state = peer.history.state
+    earlier = list(itertools.takewhile(lambda item: item.name != statistic.name, state.command_state.statistics))
+    submitted = {
+        item.name: item
+        for item in state.command_state.statistics
+        if peer.key in item.keys and item.added_flags[item.keys.index(peer.key)]
+    }
+    others = list(filter(may_have_total, ({item.name: item for item in earlier} | submitted).values()))
+    if all(item.keys == statistic.keys for item in others):
+        return
+    if any(key not in state.members for item in others for key in item.keys):
+        await require_history(peer, 0)
+    get_site_id, min_count = peer.history.scoreboard.index.sites.get_site_id, get_min_count(state)
+    commands = await read_commands(peer, state, AddStatistic) if submitted else []
+
+    def check_arrays() -> None:
+        own_arrays = [
+            recover_own_arrays(peer.signer, state.study_id, submitted[operation.name], operation.payload)
+            for operation in (command.operation for command in commands if command.signer == peer.key)
+            if isinstance(operation, AddStatistic) and operation.name in submitted
+        ]
+        for name, array in arrays.items():
+            aliases = find_aliases(name, array.values, own_arrays)
+            related = [item for item in others if any(spec.name in aliases for spec in item.definition.layout)]
+            if isolates_sites(related, statistic, get_site_id, min_count):
+                raise LedgerError(
+                    f"the statistics {format_list([repr(item.name) for item in related])} have the array {name!r}, or "
+                    "this site's values of it under another name, and a combination of the totals would expose fewer "
+                    f"than {min_count} sites; pass the members of one of them"
+                )
+
+    await peer.runtime.run_blocking(check_arrays)
 
 
 def _find_committed_statistic(peer: Peer, name: str) -> Statistic | None:

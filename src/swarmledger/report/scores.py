@@ -9,6 +9,7 @@ from swarmledger.ledger.scores import Scoreboard, fill_weights
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.views import describe_evaluator_scores
 from swarmledger.report.records import SWARM_MODEL_NAME, ScoreCell
+from swarmledger.site.published_scores import read_published_models
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.site_names import SiteNames
 
@@ -20,7 +21,7 @@ def collect_score_cells(reader: SiteReader, round_number: int) -> list[ScoreCell
     scoreboard, names = reader.create_scoreboard(), SiteNames(reader.history)
     cells = list(_iterate_cells(SWARM_MODEL_NAME, "round", _collect_round_scores(scoreboard, names, round_number)))
     cells += _iterate_evaluator_cells(SWARM_MODEL_NAME, "round", describe_evaluator_scores(scoreboard, round_number))
-    for model in reader.command_state.published_models:
+    for model in read_published_models(reader):
         description = describe_published_model(model)
         scores: dict[str, dict[str, _SiteScore]] = {}
         # A renamed site's score under its newer name overrides the other.

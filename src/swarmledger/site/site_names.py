@@ -15,19 +15,25 @@ class SiteNames:
         """By site ID, as are `names`."""
         self.names = collections.defaultdict[Key, set[str]](set)
         self._last_uses: dict[str, tuple[int, Key]] = {}
+        """By name and by label."""
         last_names: dict[Key, str] = {}
+        last_uses: dict[Key, tuple[int, Key]] = {}
         for round_number in [*history.membership_rounds, history.state.round + 1]:
             for member in history.get_members(round_number):
                 site_id = self._registry.get_site_id(member.key)
                 self.keys[site_id].add(member.key)
                 self.names[site_id].add(member.name)
-                self._last_uses[member.name], last_names[site_id] = (round_number, member.key), member.name
+                self._last_uses[member.name] = last_uses[site_id] = round_number, member.key
+                last_names[site_id] = member.name
         self._labels = {
             site_id: name
             if self.get_last_key(name) in self.keys[site_id]
             else f"{name} (former site {format_fingerprint(site_id)})"
             for site_id, name in last_names.items()
         }
+        self.has_reused_name = sum(map(len, self.names.values())) > len(self._last_uses)
+        """Whether two sites have had one name."""
+        self._last_uses |= {label: last_uses[site_id] for site_id, label in self._labels.items()}
 
     def get_label(self, key: Key) -> str:
         """Return the last name of the key's site, and its site ID if a later site has taken that name."""

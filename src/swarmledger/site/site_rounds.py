@@ -5,7 +5,9 @@ from typing import Any, NamedTuple
 
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
-from swarmledger.ledger.views import describe_evaluations, describe_evaluator_scores
+from swarmledger.ledger.signing import format_fingerprint
+from swarmledger.ledger.views import describe_evaluator_scores, describe_site_scores
+from swarmledger.site.site_names import SiteNames
 
 METRIC_GROUPS = ("metrics", "base_model_metrics", "evaluation", "evaluation_sample_count", "evaluator_score")
 EVALUATOR_OUTCOME = "evaluator"
@@ -36,13 +38,20 @@ def iterate_site_rounds(
     entries: Iterable[dict[str, Any]], history: History, scoreboard: Scoreboard
 ) -> Iterator[SiteRound]:
     """Yield a row for each member of each described entry, and for each other site that scored its model."""
+    sites, has_reused_name = history.scoreboard.index.sites, history.is_complete and SiteNames(history).has_reused_name
     for entry in entries:
         updates = {update["member"]: update for update in entry["updates"]}
         outcomes = dict.fromkeys(updates, "merged") | {item["member"]: item["reason"] for item in entry["excluded"]}
-        reports = {item["member"]: item for item in describe_evaluations(history, scoreboard, entry["round"])}
+        members = history.get_members(entry["round"]) if has_reused_name else ()
+        site_ids, reports = {member.name: sites.get_site_id(member.key) for member in members}, {}
+        for key, site_scores in scoreboard.get_site_scores(entry["round"]).items():
+            if (name := history.find_name(key)) is not None:
+                if site_ids.setdefault(name, site_id := sites.get_site_id(key)) != site_id:
+                    name = f"{name} (site {format_fingerprint(site_id)})"
+                reports[name] = describe_site_scores(name, site_scores)
         rows = [
             (name, outcomes.get(name), updates.get(name, {}), reports.get(name, {}), "evaluation")
-            for name in dict.fromkeys([*entry["members"], *reports])
+            for name in dict.fromkeys([*entry["members"], *sorted(reports)])
         ]
         scores = describe_evaluator_scores(scoreboard, entry["round"])
         rows += ((item["member"], EVALUATOR_OUTCOME, {}, item, "evaluator_score") for item in scores)

@@ -64,9 +64,9 @@ def change_models(
         _check_publisher(context, previous, signer)
         model = replace(previous, is_retracted=True)
     elif signer in configuration.members:
-        model = replace(previous, scores=_add_scores(previous.scores, member_name, operation))
+        model = replace(previous, scores=add_scores(previous.scores, member_name, operation))
     else:
-        model = replace(previous, evaluator_scores=_add_scores(previous.evaluator_scores, member_name, operation))
+        model = replace(previous, evaluator_scores=add_scores(previous.evaluator_scores, member_name, operation))
     model = replace(model, changed_round=context.round + 1)
     models = tuple(model if item is previous else item for item in models) if previous else (*models, model)
     if not isinstance(operation, RetractModel) and len(encode_value(models)) > MAX_STATE_BYTES:
@@ -94,7 +94,7 @@ def describe_published_model(model: PublishedModel) -> dict[str, Any]:
     }
 
 
-def _add_scores(site_scores: SiteScores, site_name: str, operation: ScoreModel) -> SiteScores:
+def add_scores(site_scores: SiteScores, site_name: str, operation: ScoreModel) -> SiteScores:
     scores = {metric: (value, operation.sample_count) for metric, value in operation.metrics.items()}
     if len(scores := site_scores.get(site_name, {}) | scores) > MAX_METRIC_COUNT:
         raise LedgerError(

@@ -59,7 +59,7 @@ def create_statistic(context: CommandContext, statistics: Statistics, name: str,
     if definition.members_hash != hash_value(members.keys):
         raise LedgerError("the members have changed")
     contributors = [member for index, member in enumerate(members) if not selection or selection >> index & 1]
-    if (count := len(contributors)) < (min_count := _get_min_count(context)):
+    if (count := len(contributors)) < (min_count := get_min_count(context)):
         raise LedgerError(
             f"a statistic needs at least {min_count} contributors, the larger of {MIN_SUM_UPDATE_COUNT} and "
             f"min_updates; got {count}"
@@ -92,7 +92,7 @@ def check_differences(
 
     statistic = identify_sites(statistic)
     for other in others:
-        _check_difference(identify_sites(other), statistic, _get_min_count(context))
+        _check_difference(identify_sites(other), statistic, get_min_count(context))
 
 
 def apply_statistic_operation(
@@ -134,7 +134,12 @@ def describe_missing_total(statistic: Statistic | None, name: str) -> str:
     )
 
 
-def _get_min_count(context: CommandContext) -> int:
+def may_have_total(statistic: Statistic) -> bool:
+    """After every declaration, a leader may have received every payload of an abandoned statistic."""
+    return statistic.failure is None or all(statistic.digests)
+
+
+def get_min_count(context: CommandContext) -> int:
     return max(MIN_SUM_UPDATE_COUNT, context.configuration.settings.min_updates or 0)
 
 
@@ -169,10 +174,8 @@ def _abandon_statistic(statistic: Statistic, members: MemberSet) -> Statistic:
 
 
 def _check_difference(earlier: Statistic, statistic: Statistic, min_count: int) -> None:
-    """After every declaration, a leader may have received every payload of an abandoned statistic."""
-    may_be_known = earlier.failure is None or all(earlier.digests)
     earlier_names, names = ({spec.name for spec in item.definition.layout} for item in (earlier, statistic))
-    if may_be_known and (common_names := earlier_names & names):
+    if may_have_total(earlier) and (common_names := earlier_names & names):
         if 0 < (count := _count_other_sites(earlier, statistic) + _count_other_sites(statistic, earlier)) < min_count:
             raise LedgerError(
                 f"the statistic {earlier.name!r} also has the array {min(common_names)!r}, and its "

@@ -1,0 +1,14 @@
+# Three totals, or a renamed array, revealed one site's statistics
+
+- **Found by:** a model acting as tester of pooled statistics.
+- **Symptom:** the totals of {a, b, c}, {c, d, e} and {a, b, d, e} give the values of c. So did two totals whose arrays had different names, which the error even suggested.
+- **Cause:** the ledger compares two statistics at a time, by their arrays' names.
+- **Fix:** each contributor checks the span of the contributor sets before it declares (`peer/statistic_exposure.py`). It recognizes a renamed array by unmasking its own earlier payloads from the log, which also works with a new disk.
+- **Rejected:** comparing all arrays, or all of one shape. After one join or removal, a study could then never pool another scalar. Searching for combinations of any number of sites below `min_updates` is the minimum distance of a code, so the check covers one and two.
+- **Cost:** if a study's statistics have different contributors, a submission reads the whole ledger.
+- **Open:** a renamed array with rescaled or regrouped values, and two requests of one site at the same time under different array names.
+- **Tests:** the last two of `tests/faults/test_statistics.py`, which replace the expected failure on the ledger's rule, and `tests/peer/test_statistic_exposure.py`.
+
+## The last digits of a float total
+
+This stays open. Rounding each value to its own precision changes nothing, because it already is a float64. A common grid needs the largest site's magnitude before the first payload. Noise below each value's last bit makes `1e300 + 1 - 1e300` wrong and whole-number totals fractional, and changes the declared digest. None was built. [Format 6](format-6.md) has a design.
