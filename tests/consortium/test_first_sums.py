@@ -43,9 +43,11 @@ def test_damaged_genesis_blocks_no_plain_study(create_consortium):
     consortium.create_study("second")[0].wait_for_state("ready")
 
 
-def test_late_switch_is_refused_once_the_other_study_has_unset_min_first_updates(create_consortium):
-    consortium = create_consortium(4)
-    first, second = (consortium.create_study(name, min_first_updates=4, min_updates=3) for name in ("first", "second"))
+@pytest.mark.parametrize("is_first_secure", [False, True])
+def test_late_switch_is_refused_once_the_other_study_has_unset_min_first_updates(create_consortium, is_first_secure):
+    consortium, settings = create_consortium(4), {"min_first_updates": 4, "min_updates": 3}
+    first = consortium.create_study("first", secure_aggregation=is_first_secure, **settings)
+    second = consortium.create_study("second", **settings)
     for peer in first[:3]:
         run_command("study", "set", peer.path, "min_first_updates=")
     wait_until(lambda: first[0].get_status()["min_updates"] == 3, "the setting")
@@ -69,3 +71,13 @@ def test_unreadable_study_still_counts_as_secure_after_a_late_switch(create_cons
     if damaged_name == "genesis.json":
         consortium.start(consortium[:1])
         assert "the same initial model" in get_error(*consortium.list_creation_arguments("second"))
+
+
+def test_late_switch_is_permitted_beside_a_secure_study_with_the_same_first_sum(create_consortium):
+    consortium = create_consortium(3)
+    first = consortium.create_study("first", secure_aggregation=True, min_updates=3)
+    first.start_trainers()
+    first.wait_for_round(1)
+    second = consortium.create_study("second", min_updates=3)
+    second[0].wait_for_state("ready")
+    run_command("study", "set", second[0].path, "secure_aggregation=true")

@@ -119,9 +119,7 @@ def check_late_secure_aggregation(site: Site, history: History, find_history: Ca
     if history.state.model_hash != genesis.model_hash:
         return
     for path in list_related_paths(Site(site.root_path), [genesis]):
-        if not (
-            _waits_for_founders(genesis, history.state) and _has_same_first_sum(path, find_history(path.name), genesis)
-        ):
+        if not (_waits_for_founders(genesis, history.state) and _has_same_first_sum(find_history(path.name), genesis)):
             raise RequestError(
                 "invalid_proposal",
                 f"the study {path.name!r} has the same initial model, and the difference of two first sums could "
@@ -135,15 +133,13 @@ def _waits_for_founders(genesis: Genesis, state: StudyState) -> bool:
     return all(count == len(genesis.founders) for count in counts)
 
 
-def _has_same_first_sum(path: Path, history: History | None, genesis: Genesis) -> bool:
-    """Return whether the study in `path`, whose ledger is `history`, is bound to the founders of `genesis`.
+def _has_same_first_sum(history: History | None, genesis: Genesis) -> bool:
+    """Return whether the study with the ledger `history` is bound to the founders of `genesis`.
 
-    The later of two proposals was compared with the earlier one only if either was secure. A study.toml can set
-    `min_first_updates` without that, and a majority can unset it.
+    Its own genesis is no proof, even if that is secure, because a majority can unset `min_first_updates`.
     """
     keys = describe_first_sum(history, history.state).keys if history is not None else None
-    founder_keys = frozenset(item.key for item in genesis.founders)
-    return _read_template(path).settings.secure_aggregation or keys == founder_keys
+    return keys == frozenset(item.key for item in genesis.founders)
 
 
 def _read_template(path: Path) -> Genesis:
