@@ -113,8 +113,9 @@ class ConsortiumScenario:
             (plan, machine)
             for plan in operators.plans
             for machine in victims
+            if machine not in operators.list_invited(plan)
             # The sites that a study has removed still count as voters of its invitations, and refuse them.
-            if machine not in operators.list_invited(plan) and not plan.excluded
+            if 2 * len(operators.list_participants(plan)) > len(operators.list_invited(plan))
         ]
         if invitations and "change" not in kinds:
             requests.append(operators.invite_member(*generator.choice(invitations)))
