@@ -1,15 +1,17 @@
 """Workload K: how long a round of a large model blocks the training, and the memory and disk space that it needs.
 
-All sites run on loopback and submit at the same instant. Each site's module must have the ledger's hash after every
-round, and a sample of its values must be the weighted mean of the updates, within the encoding's noise. Prints one JSON
-object per interface. Memory and disk space are peaks in model sizes, and a trainer's is rank 0's,
+All sites run on loopback or on --hosts, and submit at the same instant. Each site's module must have the ledger's hash
+after every round, and a sample of its values must be the weighted mean of the updates, within the encoding's noise.
+Prints one JSON object per interface. Memory and disk space are peaks in model sizes, and a trainer's is rank 0's,
 without its module. The phases are the last site's in the last round, during which the first peer's CPU time is taken.
 """
 
 import argparse
+import collections
 import contextlib
 import multiprocessing
 import os
+import shutil
 import statistics
 import tempfile
 import time
@@ -24,6 +26,8 @@ import psutil
 import torch
 
 from benchmarks import run_benchmark
+from benchmarks.activity import ActivitySampler
+from benchmarks.large_hosts import create_local_sites, gather_records, list_site_indices, relay_barrier, write_timeline
 from benchmarks.large_trainers import TRAINERS, WEIGHT_SCALE, NoiseModel, SiteRecord, TimedSite, import_interface
 from benchmarks.phase_times import read_phase_times
 from benchmarks.report import print_json
@@ -31,6 +35,7 @@ from benchmarks.resources import read_anonymous_bytes, read_shared_memory_bytes
 from benchmarks.scenario import parse_positive_float, parse_positive_integer
 from harness import HarnessError
 from harness.cluster import StudyDirectory
+from harness.rendezvous import Rendezvous
 from harness.site import Site
 from swarmledger.torch import save_model
 
@@ -81,14 +86,14 @@ def run_trainer(
         store = torch.distributed.FileStore(str(directory.with_suffix(".store")), options.ranks)
         torch.distributed.init_process_group("gloo", store=store, rank=rank, world_size=options.ranks)
     import_interface(interface)
-    site = TimedSite(index, directory, options, barrier)
+    site = TimedSite(list_site_indices(options)[index], directory, options, barrier)
     site.record.module_bytes = read_memory_bytes(os.getpid())
     TRAINERS[interface](site)
     pipe.send(site.record)
 
 
-def create_sites(directory: Path, options: argparse.Namespace) -> tuple[list[Site], int]:
-    """Return the sites and the model's size in bytes."""
+def create_sites(directory: Path, options: argparse.Namespace, rendezvous: Rendezvous) -> tuple[list[Site], int]:
+    """Return this host's sites and the model's size in bytes."""
     study, model = StudyDirectory(directory), NoiseModel(options)
     model.add_noise(WEIGHT_SCALE, [0])
     save_model(model, study.model_path)
@@ -97,10 +102,10 @@ def create_sites(directory: Path, options: argparse.Namespace) -> tuple[list[Sit
     settings = ['name = "benchmark"', "round_interval_seconds = 900", "close_early = true", encoding]
     settings += [f"max_rounds = {options.rounds}", f"min_updates = {options.sites}", "retention.keep_last = 1"]
     study.study_path.write_text("\n".join(settings))
-    paths = study.create_loopback_sites(directory / "sites", options.sites, options.base_port)
+    sites = create_local_sites(study, options, rendezvous)
     model_bytes = study.model_path.stat().st_size
     study.model_path.unlink()
-    return [Site(path) for path in paths], model_bytes
+    return sites, model_bytes
 
 
 def check_models(records: list[SiteRecord], entries: list[dict], options: argparse.Namespace) -> float:
@@ -143,17 +148,30 @@ def measure_disk_seconds(directory: Path, file_count: int, file_bytes: int) -> f
 
 def measure_interface(
     interface: str, options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack
-) -> dict:
-    sites, model_bytes = create_sites(directory, options)
+) -> dict | None:
+    """Return the figures on host 0."""
+    rendezvous = Rendezvous(options.hosts, options.host_index, options.base_port - 1, options.timeout_seconds)
+    sites, model_bytes = create_sites(directory, options, stack.enter_context(rendezvous))
     disk_seconds = measure_disk_seconds(directory, len(sites), model_bytes) if options.measure_disk else None
     context = multiprocessing.get_context("spawn")
-    barrier, trainers, pipes = context.Barrier(len(sites) * options.ranks), [], []
+    barrier, trainers, pipes = context.Barrier(len(sites) * options.ranks + 1), [], []
     for site in sites:
         start_peer(site)
+        if options.log_directory:
+            stack.callback(shutil.copyfile, site.log_path, options.log_directory / f"{site.name}.log")
         stack.callback(site.kill)
     for site in sites:
         site.wait_for_api()
-    for index in range(barrier.parties):
+    if options.log_directory:
+        indexed_sites = dict(zip(list_site_indices(options), sites, strict=True))
+        stack.enter_context(
+            ActivitySampler(
+                lambda: {index: site.process.pid for index, site in indexed_sites.items()}, options.log_directory
+            )
+        )
+    relay = stack.enter_context(ThreadPoolExecutor(1)).submit(relay_barrier, barrier, rendezvous, options.rounds)
+    stack.callback(barrier.abort)
+    for index in range(barrier.parties - 1):
         pipe, child_pipe = context.Pipe(duplex=False)
         arguments = interface, index, [site.path for site in sites], options, barrier, child_pipe
         trainer = context.Process(target=run_trainer, args=arguments)
@@ -164,7 +182,7 @@ def measure_interface(
         pipes.append(pipe)
     peer, samples, queue_seconds = psutil.Process(sites[0].process.pid), [], {}
     peaks, deadline = np.zeros(3), time.monotonic() + options.timeout_seconds
-    wipe_round = options.wipe_round
+    wipe_round = options.wipe_round if options.host_index == len(options.hosts) - 1 else None
     while not all(pipe.poll() for pipe in pipes):
         if wipe_round and "submitted" in read_phase_times([sites[-1].log_path])[wipe_round]:
             wipe_round = None
@@ -172,6 +190,8 @@ def measure_interface(
             start_peer(sites[-1])
         for site in sites:
             site.check_process()
+        if relay.done():
+            relay.result()
         if any(trainer.exitcode for trainer in trainers) or time.monotonic() > deadline:
             raise HarnessError(f"a trainer has failed, or has not finished in {options.timeout_seconds:g} s")
         process_ids = trainers[0].pid, sites[0].process.pid
@@ -181,11 +201,26 @@ def measure_interface(
         idle_seconds = machine.idle + machine.iowait
         samples.append((time.time(), sum(peer.cpu_times()[:2]), sum(queue_seconds.values()), idle_seconds))
         time.sleep(_SAMPLING_INTERVAL_SECONDS)
-    records = [pipe.recv() for pipe in pipes]
+    relay.result()
+    records = gather_records([pipe.recv() for pipe in pipes], options.ranks, rendezvous)
+    local_times = read_phase_times(site.log_path for site in sites)
+    host_times = rendezvous.gather_values([local_times[index + 1] for index in range(options.rounds)])
+    rendezvous.wait_for_hosts()
+    if not rendezvous.is_root:
+        return None
+    round_times = [collections.defaultdict(list) for _ in range(options.rounds)]
+    for rounds in host_times:
+        for phase_times, host_phase_times in zip(round_times, rounds, strict=True):
+            for phase, times in host_phase_times.items():
+                phase_times[phase] += times
     entries = [sites[0].get_entry(round_number) for round_number in range(options.rounds + 1)]
     blocked_seconds = np.max([record.blocked_seconds for record in records], axis=0).tolist()
     start_time = records[0].start_times[-1]
-    phase_times = read_phase_times(site.log_path for site in sites)[options.rounds]
+    step_error = float(check_models(records, entries, options))
+    if options.log_directory:
+        commit_times = [min(phase_times["committed"]) for phase_times in round_times]
+        path = options.log_directory / "timeline.json"
+        write_timeline(path, records[:: options.ranks], commit_times, options.link_mbit)
     sample_times, *counters = zip(*samples, strict=True)
     bounds = start_time, start_time + blocked_seconds[-1]
     cpu_seconds, run_queue_seconds, idle_seconds = (np.ptp(np.interp(bounds, sample_times, item)) for item in counters)
@@ -194,12 +229,12 @@ def measure_interface(
         "encoding": options.encoding,
         "dtype": options.dtype,
         "model_bytes": model_bytes,
-        "step_error": float(check_models(records, entries, options)),
+        "step_error": step_error,
         "disk_models": float(peaks[2] / model_bytes),
         "disk_seconds": disk_seconds,
         "blocked_seconds": blocked_seconds,
         "median_blocked_seconds": statistics.median(blocked_seconds[1:] or blocked_seconds),
-        "phase_seconds": {phase: max(times) - start_time for phase, times in phase_times.items()},
+        "phase_seconds": {phase: max(times) - start_time for phase, times in round_times[-1].items()},
         "peer_cpu_seconds": float(cpu_seconds),
         "peer_run_queue_seconds": float(run_queue_seconds),
         "idle_core_count": float(idle_seconds / blocked_seconds[-1]),
@@ -210,12 +245,15 @@ def measure_interface(
 
 
 def measure_interfaces(options: argparse.Namespace) -> bool:
+    if options.log_directory:
+        options.log_directory.mkdir(parents=True, exist_ok=True)
     for interface in options.interfaces:
         with (
             tempfile.TemporaryDirectory(prefix="swarmledger-benchmark-", dir=options.directory) as directory,
             contextlib.ExitStack() as stack,
         ):
-            print_json(measure_interface(interface, options, Path(directory), stack))
+            if figures := measure_interface(interface, options, Path(directory), stack):
+                print_json(figures)
     return True
 
 
@@ -240,7 +278,15 @@ def parse_options() -> argparse.Namespace:
     add("--timeout-seconds", type=parse_positive_float, default=900)
     add("--base-port", type=int, default=7000)
     add("--directory", type=Path, help="parent of the temporary site directories; default: the system's")
+    add("--hosts", type=lambda text: text.split(","), default=["127.0.0.1"], help="H0,H1,...; run once on each")
+    add("--host-index", type=int, default=0, help="this machine's index in --hosts")
+    add("--log-directory", type=Path, help="write the input of `time_table` here")
+    add("--link-mbit", type=parse_positive_float, default=1000, help="only states the links' rate, for `time_table`")
     options = parser.parse_args()
+    if not 0 <= options.host_index < len(options.hosts) <= options.sites:
+        parser.error("--host-index must be an index of --hosts, which may list at most --sites hosts")
+    if len(options.interfaces) > 1 and (len(options.hosts) > 1 or options.log_directory):
+        parser.error("--hosts and --log-directory need exactly one of --interfaces")
     if options.ranks > 1 and options.interfaces != ["callback"]:
         parser.error("--ranks needs --interfaces callback")
     if options.device != "cpu" and not {"callback", "lightning", "transformers"}.issuperset(options.interfaces):

@@ -127,11 +127,16 @@ class TimedSite:
         self.callback_options |= {"evaluate_model": lambda module: {"loss": 0.0}} if options.evaluate else {}
         self.device = options.device
 
+    def wait_for_sites(self) -> None:
+        """Between the two waits, `relay_barrier` waits for the other hosts."""
+        self._barrier.wait()
+        self._barrier.wait()
+
     def train_model(self) -> None:
         self.model.add_noise(WEIGHT_SCALE * self._options.step_scale, [self._index + 1, len(self.record.updates)])
         self.record.updates.append(self.model.sample_values())
         time.sleep(max(0.0, self._start_time + self._options.training_seconds - time.monotonic()))
-        self._barrier.wait()
+        self.wait_for_sites()
         self._start_time = time.monotonic()
         self.record.start_times.append(time.time())
         self._start_cpu_seconds = time.process_time()
@@ -140,7 +145,7 @@ class TimedSite:
         if self.record.updates:
             self.record.blocked_seconds.append(time.monotonic() - self._start_time)
             self.record.cpu_seconds.append(time.process_time() - self._start_cpu_seconds)
-        self._barrier.wait()
+        self.wait_for_sites()
         self._start_time = time.monotonic()
         self.record.model_hashes.append(self.model.compute_hash())
         self.record.models.append(self.model.sample_values())

@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from benchmarks.time_table import print_time_table
 from harness import HarnessError
 from tests.support.ports import PortReservations
 
@@ -27,6 +28,21 @@ def test_benchmark_checks_every_round_and_deletes_its_data(tmp_path, request):
     result = json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[2]))
     assert len(result["blocked_seconds"]) == 2 and result["step_error"] > 0
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.slow
+@pytest.mark.long_running
+def test_two_hosts_run_one_study_and_write_the_input_of_the_time_table(tmp_path, request, capsys):
+    ports = PortReservations()
+    request.addfinalizer(ports.release)
+    options = ["--sites=2", "--rounds=1", "--parameters=1e6", "--threads=1", "--training-seconds=2"]
+    options += [f"--base-port={ports.reserve(5) + 1}", "--hosts=127.0.0.1,127.0.0.1", f"--log-directory={tmp_path}"]
+    command, directory = [sys.executable, "-m", "benchmarks.large_model", *options], Path(__file__).parents[2]
+    with subprocess.Popen([*command, "--host-index=1"], cwd=directory) as second_host:
+        result = json.loads(subprocess.check_output(command, cwd=directory))
+    assert second_host.returncode == 0 and result["step_error"] > 0
+    print_time_table(tmp_path)
+    assert "| adopted |" in capsys.readouterr().out
 
 
 @pytest.mark.parametrize(("model_hash", "merged_value", "problem"), [("c", 2.0, "differs"), ("b", 1.0, "error of 1")])
