@@ -65,7 +65,9 @@ def _print_activity(
     """A site counts from its submit call, until 90% of the sites with its link rate have the model."""
     rows = []
     for rate, sites in sites_by_rate.items():
-        end_time = _get_percentile((phases["gathered"].get(site, math.inf) for site in sites), 0.9)
+        # The victim of a fault has no phases.
+        end_times = [phases["gathered"].get(site, math.inf) for site in sites if site in phases["adopted"]]
+        end_time = _get_percentile(end_times or [math.inf], 0.9)
         selected = [
             sample
             for site in sites
