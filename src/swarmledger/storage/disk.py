@@ -30,6 +30,7 @@ from swarmledger.storage.database_files import (
     read_index_header,
 )
 from swarmledger.storage.database_users import exclude_connections, open_connection
+from swarmledger.storage.descriptors import close_descriptor, retry_after_pending_closes
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
 from swarmledger.storage.last_commit import write_last_commit
@@ -174,7 +175,7 @@ class LocalFile:
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
         # An explicit close could race with a worker thread, which would then use a reassigned descriptor.
-        weakref.finalize(self, os.close, descriptor)
+        weakref.finalize(self, close_descriptor, descriptor)
 
     def read(self, offset: int, byte_count: int) -> bytes:
         return os.pread(self.descriptor, byte_count, offset)
@@ -192,7 +193,7 @@ class LocalFile:
             try:
                 if step_bytes:
                     allocate_separate_extents(self.descriptor, byte_count, step_bytes)
-                os.posix_fallocate(self.descriptor, 0, byte_count)
+                retry_after_pending_closes(lambda: os.posix_fallocate(self.descriptor, 0, byte_count))
             except OSError as error:
                 # Some file systems cannot preallocate, and only glibc emulates it.
                 if error.errno not in (errno.EOPNOTSUPP, errno.EINVAL):
