@@ -14,6 +14,7 @@ from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.governance import SetLifecycle
 from swarmledger.peer.view import create_view
 from swarmledger.round.gather import Gather
+from swarmledger.transport.rpc import BulkReply
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
@@ -341,3 +342,34 @@ def test_black_hole_delays_one_round(path_count, directions):
         await wait_until(study, lambda: not list_subjects(others[0], "link_degraded"), "no warning", 80)
 
     assert_scenario_passes(run_scenario, 5, round_interval_seconds=30.0, parameter_count=12_000)
+
+
+def test_source_that_loads_its_chunks_slowly_has_no_degraded_links():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        source, is_slow, delayed_count = study.sites[0], True, 0
+        delegate = source.peer.data.client._rpc._delegate
+        handle_request = delegate.handle_request
+
+        async def handle_slowly(key, body):
+            reply = await handle_request(key, body)
+
+            async def produce_slowly():
+                nonlocal delayed_count
+                header, payload = await reply.produce()
+                if is_slow and len(payload) != tuning.PROBE_CHUNK_BYTES:
+                    delayed_count += 1
+                    await asyncio.sleep(10)
+                return header, payload
+
+            return BulkReply(produce_slowly) if isinstance(reply, BulkReply) else reply
+
+        delegate.handle_request = handle_slowly
+        await wait_until(study, lambda: delayed_count, "a delayed reply")
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            assert not any(list_subjects(site, "link_degraded") for site in study.sites)
+        is_slow = False
+        await wait_for_full_round(study)
+
+    assert_scenario_passes(run_scenario, 5, **EARLY_SETTINGS)

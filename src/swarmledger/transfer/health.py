@@ -32,9 +32,8 @@ from swarmledger.protocol.requests import ChunkProbeRequest, ChunkReply, ProbeRe
 from swarmledger.runtime.context import TaskContext
 from swarmledger.transfer.chunks import EncodedChunk, pack_chunks
 from swarmledger.transport.links import Link
-from swarmledger.transport.network import Payload
 from swarmledger.transport.router import Router
-from swarmledger.transport.rpc import BulkReply, Rpc, RpcError
+from swarmledger.transport.rpc import ProbeReply, Rpc, RpcError
 
 logger = logging.getLogger(__name__)
 
@@ -75,11 +74,8 @@ class _Withholding(NamedTuple):
     round_count: int
 
 
-def create_probe_reply() -> BulkReply:
-    async def produce_chunk() -> tuple[object, Payload]:
-        return pack_chunks([EncodedChunk(bytes(tuning.PROBE_CHUNK_BYTES), b"", "")], 0.0)
-
-    return BulkReply(produce_chunk)
+def create_probe_reply() -> ProbeReply:
+    return ProbeReply(*pack_chunks([EncodedChunk(bytes(tuning.PROBE_CHUNK_BYTES), b"", "")], 0.0))
 
 
 class LinkHealth:

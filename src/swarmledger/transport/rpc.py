@@ -36,10 +36,17 @@ class BulkReply(NamedTuple):
     produce: Callable[[], Awaitable[tuple[object, Payload]]]
 
 
+class ProbeReply(NamedTuple):
+    """A small payload that tests the link alone, and so does not wait for the `produce` of earlier replies."""
+
+    body: object
+    payload: Payload
+
+
 class RpcDelegate(Protocol):
     def handle_message(self, source: Key, body: msgspec.Raw) -> None: ...
     async def handle_request(self, source: Key, body: msgspec.Raw) -> object:
-        """Return the reply or a BulkReply, or raise RpcError."""
+        """Return the reply, a BulkReply or a ProbeReply, or raise RpcError."""
 
 
 @dataclasses.dataclass
@@ -176,7 +183,10 @@ class Rpc:
     async def _serve_request(self, link: Link, source: Key, packet: Packet) -> None:
         try:
             reply = await self._delegate.handle_request(source, packet.body)
-            if not isinstance(reply, BulkReply):
+            if isinstance(reply, ProbeReply):
+                await link.connection.wait_writable()
+                self._router.send_reply(link, source, PacketKind.REPLY, packet.call_id, reply.body, reply.payload)
+            elif not isinstance(reply, BulkReply):
                 self._router.send_reply(link, source, PacketKind.REPLY, packet.call_id, reply)
             else:
                 async with link.bulk_lock:
