@@ -155,28 +155,51 @@ def test_reverted_model_is_prescribed_only_as_the_last_one_and_with_a_note(find_
     assert (result["round"], result["reverted_by"]) == (2, 3) and "Round 3 reverted" in result["notes"][-1]
 
 
-@pytest.mark.xfail(strict=True, reason="no retention policy keeps some base models and drops others")
+def apply_deletion_steps(study, result):
+    """Return the rounds that the steps export."""
+    exported_rounds = []
+    for arguments in (shlex.split(step["command"]) for step in result["deletion_steps"]):
+        if arguments[1] == "export":
+            exported_rounds.append(int(arguments[4]))
+            assert exported_rounds[-1] in study.history.retained.model_hashes
+        else:
+            study.commit_change(SetSettings(parse_values(split_assignments(arguments[4:]), {})))
+    return exported_rounds
+
+
 def test_deletion_of_an_affected_base_model_keeps_the_others(find_model):
     study = Study(4, retention=POLICY)
     for indices in ([0], [0, 1], [0, 1, 2]):
         study.commit_entry(merge_updates(study, indices))
-    study.commit_entry(study.create_revert(1))
-    for step in find_model(study, "site-1")["deletion_steps"]:
-        study.commit_change(SetSettings(parse_values(split_assignments(shlex.split(step["command"])[4:]), {})))
+    study.commit_entry(study.create_revert(1, approvers=(0, 1, 2)))
+    apply_deletion_steps(study, find_model(study, "site-1"))
     assert 0 in study.history.retained.model_hashes
 
 
-@pytest.mark.parametrize(("last_indices", "expected_rounds"), [([0, 1, 2], [0, 1]), ([0, 1, 2, 3], [])])
-def test_deletion_keeps_the_other_base_models_or_names_them(find_model, last_indices, expected_rounds):
-    study = Study(4, retention=POLICY | {"keep_last": 9})
-    for indices in ([0], [0, 1], [0, 1, 2], last_indices):
-        study.commit_entry(merge_updates(study, indices))
+def withdraw_third_site(find_model, merged_site_counts, target_round):
+    """Return the retained rounds before `target_round`, and those that the steps export."""
+    study = Study(4, retention=POLICY | {"keep_last": 20})
+    for site_count in merged_site_counts:
+        study.commit_entry(merge_updates(study, range(site_count)))
     study.commit_change(RemoveMember("site-2", study.keys[2]))
-    study.commit_entry(study.create_revert(2))
+    study.commit_entry(study.create_revert(target_round))
     result = find_model(study, "site-2")
-    assert ["export them first: 0, 1." in note for note in result["notes"]] == ([] if expected_rounds else [True])
-    for step in result["deletion_steps"]:
-        values = parse_values(split_assignments(shlex.split(step["command"])[4:]), {})
-        study.commit_change(SetSettings(values))
+    exported_rounds = apply_deletion_steps(study, result)
+    assert ["export them first" in note for note in result["notes"]] == ([True] if exported_rounds else [])
     assert study.state.settings == study.genesis.settings and find_model(study, "site-2")["affected_rounds"] == {}
-    assert [number for number in study.history.retained.model_hashes if number < 2] == expected_rounds
+    return [number for number in study.history.retained.model_hashes if number < target_round], exported_rounds
+
+
+@pytest.mark.parametrize(
+    ("merged_site_counts", "target_round", "expected_rounds"),
+    [([1, 2, 3, 3], 2, ([0, 1], [])), ([1, 2, 3, 4], 2, ([0], [1])), ([1, 1, 2, 3, 3, 4], 3, ([0, 2], []))],
+)
+def test_deletion_keeps_the_other_base_models_or_exports_them(
+    find_model, merged_site_counts, target_round, expected_rounds
+):
+    assert withdraw_third_site(find_model, merged_site_counts, target_round) == expected_rounds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no keep_every keeps round 1 and drops round 3")
+def test_deletion_keeps_a_base_model_whose_round_divides_an_affected_one(find_model):
+    assert withdraw_third_site(find_model, [1, 2, 3, 4], 2) == ([0, 1], [])

@@ -331,7 +331,7 @@ def _list_notes(study: _Study) -> list[str]:
         if rounds := list_lost_base_rounds(history, set(study.list_affected_rounds())):
             notes.append(
                 f"The deletion also drops these rounds of {study.name}, which another site's withdrawal would need, "
-                f"so export them first: {', '.join(map(str, rounds))}."
+                f"so its steps export them first: {', '.join(map(str, rounds))}."
             )
     for new_key, old_key in history.replaced_keys.items():
         if (new_key in keys) != (old_key in keys):
