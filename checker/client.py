@@ -5,6 +5,7 @@ own body, so an entry identifies the one request that it merged.
 """
 
 import asyncio
+import contextlib
 import hashlib
 import json
 import random
@@ -91,9 +92,17 @@ class SiteClient:
                 content = await response.read()
         except (aiohttp.ClientError, TimeoutError):
             return NO_ANSWER, b""
+        if response.status == 401 and token is None and self.reload_token(headers["Authorization"]):
+            return NO_ANSWER, b""
         if response.status == 500:
             self.record("error", message=f"{method} {path} answered 500: {content[:300]!r}")
         return response.status, content
+
+    def reload_token(self, refused_header: str) -> bool:
+        """Return whether api.token differs from the refused one, as after a restore."""
+        with contextlib.suppress(FileNotFoundError):
+            self.token = (self.site.path / "api.token").read_text().strip()
+        return refused_header != f"Bearer {self.token}"
 
     async def observe_rounds(self, first_round: int | None) -> None:
         """Read every entry in order, by long polling. After a restart of the peer, read the last ones again."""

@@ -12,6 +12,4 @@
 
 **Cost.** One empty file per revocation. An approval with 0.5.0 does not remove it, so a site that returns to 0.5.0 and approves revoked code there must repeat that after its next upgrade.
 
-**Open.** If the restore deletes the site's files first, code that was revoked without ever being approved has no permission to suspend, and the peer takes the updates of a trainer that is started by hand. Suspending all undecided code would also stop the hand-started trainers of every site that has only moved. `test_restore_undoes_no_revocation_of_unapproved_code` shows it.
-
 **Test.** `test_copy_over_the_site_undoes_no_revocation` in `tests/training_code/test_permissions.py`.

@@ -10,7 +10,7 @@ import pytest
 import safetensors.numpy
 
 from swarmledger.cli import code as code_commands
-from swarmledger.client.http import HttpStatusError
+from swarmledger.client.http import ApiConnection, HttpStatusError
 from swarmledger.code.approvals import ApprovalStore
 from swarmledger.site.directory import Site
 from tests.agent.studies import approve_code, create_study, propose_code, wait_for_agent_state
@@ -177,7 +177,6 @@ def test_changed_site_token_invalidates_the_links_of_the_dashboard(create_consor
     assert request_status_code(peer, link_token) == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore brings back the earlier read.token")
 def test_restore_undoes_no_change_of_the_read_token(create_cluster, tmp_path):
     peer = create_cluster(1, start=False)[0]
     previous_token = Site(peer.path).read_read_token()
@@ -187,6 +186,16 @@ def test_restore_undoes_no_change_of_the_read_token(create_cluster, tmp_path):
     shutil.copytree(tmp_path / "backup", peer.path)
     peer.start()
     wait_until(peer.get_status, "the restored peer")
+    assert request_status_code(peer, previous_token) == 401
+
+
+def test_open_connection_of_a_local_client_follows_the_token_of_a_restored_site(create_cluster):
+    peer = create_cluster(1)[0]
+    connection = ApiConnection.from_site(peer.path)
+    previous_token = Site(peer.path).read_api_token()
+    peer.kill()
+    peer.start("--restored")
+    wait_until(lambda: connection.request_json("GET", "/v1/status"), "the restored peer")
     assert request_status_code(peer, previous_token) == 401
 
 
@@ -209,7 +218,6 @@ def test_revocation_requests_the_stop_before_it_contacts_the_peer(
     assert not agent.list_live_runs()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="code without an approval is not suspended")
 def test_restore_undoes_no_revocation_of_unapproved_code(create_cluster, code_directory, tmp_path):
     peer = create_cluster(1, close_early=True)[0]
     propose_code(peer, code_directory)

@@ -123,6 +123,42 @@ def test_restore_suspends_the_permissions_until_they_are_confirmed(site, tmp_pat
     assert (read_approval(site, trusted_code), list_valid_tokens(site)) == ("trusted", ["new", "old"])
 
 
+def start_site(site, is_restored=False):
+    """Return the tokens that the peer would accept."""
+    check_restored_permissions(site, is_restored=is_restored, is_data_copy=False)
+    return {path.read_text() for path in site.path.rglob("*.token")}
+
+
+@pytest.mark.parametrize("method", ["replace", "overwrite", "snapshot"])
+def test_restore_replaces_the_tokens_of_the_site_and_its_studies_once(site, tmp_path, method):
+    (study_path := site.studies_path / "tumor").mkdir(parents=True)
+    update_study_config(site, study_path)
+    (study_path / "api.token").write_text("a" * 64)
+    (site.path / "read.token").chmod(0o640)
+    previous_tokens = start_site(site)
+    assert len(previous_tokens) == 3 and start_site(site) == previous_tokens
+    shutil.copytree(site.path, backup_path := tmp_path / "backup")
+    if method != "snapshot":
+        (study_path / "api.token").write_text("b" * 64)
+        start_site(site)
+        if method == "replace":
+            site.path.rename(tmp_path / "previous")
+        shutil.copytree(backup_path, site.path, dirs_exist_ok=True)
+        ApprovalStore(site).revoke_hash("0" * 64)
+    new_tokens = start_site(site, is_restored=method == "snapshot")
+    assert len(new_tokens - previous_tokens) == 3 and start_site(site) == new_tokens
+    assert (site.path / "read.token").stat().st_mode & 0o777 == 0o640
+    assert read_approval(site) == "suspended"
+    run_command("confirm-permissions", site.path, "--yes")
+    assert (read_approval(site), start_site(site)) == ("none", new_tokens)
+
+
+def test_confirmation_before_the_start_keeps_the_tokens_of_a_moved_site(site, tmp_path):
+    previous_tokens = start_site(site)
+    run_command("confirm-permissions", moved_path := shutil.copytree(site.path, tmp_path / "moved"), "--yes")
+    assert start_site(Site(moved_path)) == previous_tokens
+
+
 @pytest.mark.parametrize("has_stamp", [False, True])
 def test_copy_over_the_site_undoes_no_revocation(site, tmp_path, has_stamp):
     (store := ApprovalStore(site)).approve_code(CODE, None, "study")

@@ -44,12 +44,14 @@ def confirm_permissions_command(site_directory: Path, is_confirmed: bool, as_jso
         print_line(f"token {record.token_id}: {record.name}")
     for author in authors:
         print_line(f"all code of the trusted author {author}")
+    if has_suspension:
+        print_line("all code without a decision, for trainers that are started by hand")
     if not has_suspension:
         print_line("No permission is suspended.")
     elif is_confirmed:
         print_line("These permissions are valid again.")
     else:
         print_line(
-            "These permissions are suspended. Repeat each `code revoke`, `token revoke`, and change of api.token or "
-            "read.token since the backup, and then pass --yes."
+            "These permissions are suspended. Repeat each `code revoke` and `token revoke` since the backup, and then "
+            "pass --yes."
         )

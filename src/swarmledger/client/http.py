@@ -72,7 +72,8 @@ class ApiConnection:
         self.max_timeout_seconds = math.inf
         self._token = token
         self._verification = verification
-        self._study_token_path: Path | None = None
+        self._token_path: Path | None = None
+        self._is_consortium_study = False
 
     @classmethod
     def from_site(cls, site_directory: Path) -> Self:
@@ -87,8 +88,8 @@ class ApiConnection:
             raise SwarmLedgerError(f"api_tls_certificate in {settings_path} must be a path, got {certificate!r}")
         verification = None if certificate is None else PinnedCertificate(site_directory.absolute() / certificate)
         connection = cls(*address, read_token(site_directory / "api.token"), site_directory, verification)
-        if settings.get("is_consortium_study"):
-            connection._study_token_path = site_directory.absolute() / "api.token"
+        connection._token_path = site_directory.absolute() / "api.token"
+        connection._is_consortium_study = bool(settings.get("is_consortium_study"))
         return connection
 
     @classmethod
@@ -179,8 +180,8 @@ class ApiConnection:
                         if on_sent is not None:
                             on_sent(connection.sock)
                     response.begin()
-                    if response.status == 401 and self._reload_study_token():
-                        raise PeerUnreachableError(f"the peer at {self.url} is recreating the study's directory")
+                    if response.status == 401 and self._reload_token():
+                        raise PeerUnreachableError(f"the peer at {self.url} is replacing the study's token")
                     if response.status >= 300:
                         raise self._read_error(response)
                     yield response
@@ -201,16 +202,16 @@ class ApiConnection:
         stream.settimeout(None)
         return stream
 
-    def _reload_study_token(self) -> bool:
-        """Return whether to retry. After a wipe or a restore, the peer writes a study's token and then accepts it."""
-        if (path := self._study_token_path) is None:
+    def _reload_token(self) -> bool:
+        """Return whether to retry. After a wipe or a restore, the peer writes a new token and then accepts it."""
+        if (path := self._token_path) is None:
             return False
         try:
             age_seconds = time.time() - path.stat().st_mtime
             previous_token, self._token = self._token, read_token(path)
         except (OSError, SwarmLedgerError):
-            return True
-        return self._token != previous_token or 0 <= age_seconds < _NEW_TOKEN_SECONDS
+            return self._is_consortium_study
+        return self._token != previous_token or (self._is_consortium_study and 0 <= age_seconds < _NEW_TOKEN_SECONDS)
 
     def _send_headers(
         self, connection: http.client.HTTPConnection, method: str, path: str, headers: Mapping[str, str]

@@ -24,7 +24,7 @@ from swarmledger.site.directory import CODE_APPROVALS_NAME, Site
 Approval = Literal["approved", "trusted", "revoked", "suspended", "unreadable", "none"]
 PROHIBITIONS: dict[str, str] = {
     "revoked": "this site has revoked the study's code; `swarmledger code approve` permits it again",
-    "suspended": f"this site's approval of the study's code is suspended: {permissions.SUSPENSION_CAUSE}",
+    "suspended": f"this site's permission for the study's code is suspended: {permissions.SUSPENSION_CAUSE}",
     "unreadable": "this site cannot read its decision about the study's code, which may be a revocation; see its log",
 }
 """The approvals that forbid the code to every trainer, also one that is started by hand, and why."""
@@ -52,7 +52,9 @@ class ApprovalStore:
         try:
             if (approval := self._read_decided_approval(code)) is not None:
                 return approval, None
-            is_trust_suspended = permissions.is_suspended(self._root_path, None)
+            # The backup may precede a revocation of undecided code, which a hand-started trainer could run.
+            if permissions.is_suspended(self._root_path, None):
+                return "suspended", None
         except (SwarmLedgerError, OSError) as error:
             return "unreadable", str(error)
         if (author := find_author(code, scope, study_name)) is None:
@@ -62,7 +64,7 @@ class ApprovalStore:
                 return "none", None
         except (SwarmLedgerError, OSError) as error:
             return "none", str(error)
-        return "suspended" if is_trust_suspended else "trusted", None
+        return "trusted", None
 
     def find_prohibition(self, code: StudyCode) -> str | None:
         """Return why a decision forbids `code`, if one does."""

@@ -2,10 +2,13 @@
 
 SITE/permissions.json records its own inode and birth time, and each revocation replaces it. So a file that a restore
 has brought back does not match itself. During a *suspension*, only a permission with that suspension's ID is valid.
+
+The commands that end a suspension need api.token, so the peer's start replaces that and read.token instead.
 """
 
 import contextlib
 import fcntl
+import hashlib
 import logging
 import os
 import secrets
@@ -16,8 +19,17 @@ from typing import BinaryIO
 import msgspec
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.files import open_atomically
-from swarmledger.site.directory import CODE_APPROVALS_NAME, PERMISSIONS_NAME, TOKENS_NAME, Site
+from swarmledger.files import SECRET_MODE, open_atomically, write_file
+from swarmledger.site.creation import generate_token
+from swarmledger.site.directory import (
+    API_TOKEN_NAME,
+    CODE_APPROVALS_NAME,
+    PERMISSIONS_NAME,
+    READ_TOKEN_NAME,
+    TOKENS_NAME,
+    Site,
+)
+from swarmledger.site.studies import list_study_paths
 from swarmledger.storage.identity import read_birth_time
 
 logger = logging.getLogger(__name__)
@@ -31,10 +43,18 @@ SUSPENSION_CAUSE = (
 class _Stamp(msgspec.Struct):
     file_identity: str
     suspension_id: str | None
+    has_restored_tokens: bool = False
+    tokens_hash: str = ""
+    """That of the site's tokens at the last start. A change of one makes every earlier backup of this file differ."""
 
 
 def read_suspension_id(root_path: Path) -> str | None:
-    """Return None unless the permissions are suspended. A damaged file counts as a restored one."""
+    """Return None unless the permissions are suspended."""
+    return stamp.suspension_id if (stamp := _read_stamp(root_path)) else None
+
+
+def _read_stamp(root_path: Path) -> _Stamp | None:
+    """A damaged file counts as a restored one."""
     try:
         with open(root_path / PERMISSIONS_NAME, "rb") as file:
             file_identity, content = _read_identity(file), file.read()
@@ -42,8 +62,8 @@ def read_suspension_id(root_path: Path) -> str | None:
         return None
     with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
         if (stamp := msgspec.json.decode(content, type=_Stamp)).file_identity == file_identity:
-            return stamp.suspension_id
-    return file_identity
+            return stamp
+    return _Stamp(file_identity, file_identity, has_restored_tokens=True)
 
 
 def is_suspended(root_path: Path, suspension_id: str | None) -> bool:
@@ -55,29 +75,63 @@ def record_revocation(root_path: Path) -> None:
     """Make every earlier backup differ, so that a restore that skips unchanged files is detected too."""
     with _lock_stamp(root_path):
         # Without a stamp, the peer's next start must still check whether data/ is a copy.
-        if (root_path / PERMISSIONS_NAME).exists():
-            _write_stamp(root_path, read_suspension_id(root_path))
+        if (stamp := _read_stamp(root_path)) is not None:
+            _write_stamp(root_path, stamp)
 
 
 def confirm_permissions(root_path: Path) -> None:
+    """Before the peer's first start after a restore, this also keeps the site's tokens."""
     with _lock_stamp(root_path):
-        _write_stamp(root_path, None)
+        _write_stamp(root_path, _Stamp("", None))
 
 
 def check_restored_permissions(site: Site, *, is_restored: bool, is_data_copy: bool) -> None:
     """Call at the peer's start. `is_data_copy` counts only without a stamp, as in a directory of release 0.5.0."""
     with _lock_stamp(site.path):
-        has_stamp, suspension_id = (site.path / PERMISSIONS_NAME).exists(), read_suspension_id(site.path)
+        stored = _read_stamp(site.path)
         has_records = any(any((site.path / name).glob("*.json")) for name in (CODE_APPROVALS_NAME, TOKENS_NAME))
         has_permissions = has_records or bool(site.config.trusted_code_authors)
-        if has_permissions and (is_restored or (is_data_copy and not has_stamp)):
-            _write_stamp(site.path, suspension_id := secrets.token_hex(16))
-        elif not has_stamp or (suspension_id and not has_permissions):
+        is_new_restore = is_restored or (is_data_copy and stored is None)
+        stamp = _Stamp("", secrets.token_hex(16), True) if is_new_restore else stored or _Stamp("", None)
+        try:
+            if is_new_restore:
+                _write_stamp(site.path, stamp)
+                is_new_restore = False
+            if stamp.has_restored_tokens:
+                _replace_site_tokens(site)
+            if (tokens_hash := _hash_site_tokens(site)) != stamp.tokens_hash:
+                _write_stamp(site.path, _Stamp("", stamp.suspension_id, tokens_hash=tokens_hash))
+        except (SwarmLedgerError, OSError) as error:
+            if is_new_restore and has_permissions:
+                raise
             # A peer must also start on a full disk. The next start repeats this.
-            with contextlib.suppress(SwarmLedgerError):
-                _write_stamp(site.path, suspension_id := None)
-    if suspension_id:
+            if stamp.has_restored_tokens:
+                logger.warning("cannot replace the restored api.token and read.token: %s", error)
+    if stamp.suspension_id and has_permissions:
         logger.warning("the earlier code approvals and trainers' tokens are suspended: %s", SUSPENSION_CAUSE)
+
+
+def _list_token_paths(site: Site) -> list[Path]:
+    """A symbolic link leads to a file that the operator manages outside the backup."""
+    paths = (path / name for path in (site.path, *list_study_paths(site)) for name in (API_TOKEN_NAME, READ_TOKEN_NAME))
+    return [path for path in paths if path.is_file() and not path.is_symlink()]
+
+
+def _hash_site_tokens(site: Site) -> str:
+    return hashlib.sha256(b"\0".join(path.read_bytes() for path in _list_token_paths(site))).hexdigest()
+
+
+def _replace_site_tokens(site: Site) -> None:
+    for path in _list_token_paths(site):
+        status = path.stat()
+        write_file(path, generate_token(), SECRET_MODE, overwrite=True)
+        # The operator may have given a trainer's or a monitor's user access.
+        with contextlib.suppress(PermissionError):
+            os.chown(path, status.st_uid, status.st_gid)
+            path.chmod(status.st_mode)
+    logger.warning(
+        "replaced api.token and read.token, because the site directory was restored or copied; update their copies"
+    )
 
 
 def _read_identity(file: BinaryIO) -> str:
@@ -85,9 +139,9 @@ def _read_identity(file: BinaryIO) -> str:
     return f"{os.fstat(file.fileno()).st_ino}-{read_birth_time(Path(f'/proc/self/fd/{file.fileno()}'))}"
 
 
-def _write_stamp(root_path: Path, suspension_id: str | None) -> None:
+def _write_stamp(root_path: Path, stamp: _Stamp) -> None:
     with open_atomically(root_path / PERMISSIONS_NAME, overwrite=True) as file:
-        file.write(msgspec.json.encode(_Stamp(_read_identity(file), suspension_id)) + b"\n")
+        file.write(msgspec.json.encode(msgspec.structs.replace(stamp, file_identity=_read_identity(file))) + b"\n")
 
 
 @contextlib.contextmanager
