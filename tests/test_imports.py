@@ -12,7 +12,7 @@ import pytest
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "swarmledger"
 ARCHITECTURE_PATH = Path(__file__).parents[1] / "docs" / "architecture.md"
 SHARED_MODULES = {"channels", "documents", "errors", "files", "preprocessing", "processes", "text", "tuning"}
-SHARED_MODULES |= {"code_hash", "packing", "versions"}
+SHARED_MODULES |= {"code_hash", "packing", "plain_http", "versions"}
 IO_MODULES = {"asyncio", "os", "pathlib", "random", "secrets", "socket", "sqlite3", "ssl", "threading", "time"}
 IO_MODULES |= {"files", "processes"}
 

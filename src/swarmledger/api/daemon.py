@@ -16,9 +16,9 @@ from swarmledger.api.log_format import configure_logging
 from swarmledger.api.process_tuning import start_periodic_collection
 from swarmledger.api.server import RouteOverrides
 from swarmledger.api.supervisor import StudySupervisor
-from swarmledger.client.tls import check_plain_http_host
 from swarmledger.errors import RestartRequiredError, SwarmLedgerError
 from swarmledger.ledger.members import split_address
+from swarmledger.plain_http import check_plain_http_host
 from swarmledger.site.backups import record_site_path
 from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site

@@ -13,18 +13,19 @@ from swarmledger.api.handover import BODY_IDLE_TIMEOUT_SECONDS
 from swarmledger.api.rounds import read_body
 from swarmledger.archive.file_store import MissingFileError
 from swarmledger.errors import RequestError
-from swarmledger.ledger.commands.model_records import PublishedModel, RetractModel, ScoreModel
+from swarmledger.ledger.commands.model_records import PublishedModel, PublishedModels, RetractModel, ScoreModel
 from swarmledger.ledger.commands.published_models import describe_published_model, find_published_model
 from swarmledger.ledger.shared_files import FileId, get_model_id
 from swarmledger.peer.evaluations import require_own_evaluations
 from swarmledger.peer.file_copies import wait_for_copies
+from swarmledger.peer.peer import Peer
 from swarmledger.peer.published_models import (
     get_published_model,
     publish_model,
-    read_published_models,
     submit_model_operation,
 )
-from swarmledger.peer.queries import refuse_if_forked, require_known_end, wait_for_leader_log
+from swarmledger.peer.queries import read_commands, refuse_if_forked, require_known_end, wait_for_leader_log
+from swarmledger.site.published_scores import may_mix_sites, separate_scores
 from swarmledger.text import format_bytes
 
 _MODEL_PATH = "/v1/models/{name:[^/]+}"
@@ -42,7 +43,7 @@ async def get_models(request: web.Request) -> web.Response:
     require_known_end(peer)
     await require_own_evaluations(peer)
     await wait_for_leader_log(peer)
-    models = await read_published_models(peer)
+    models = await _read_published_models(peer)
     return create_json_response({"models": [describe_published_model(model) for model in models]})
 
 
@@ -103,8 +104,16 @@ async def _get_file_id(request: web.Request) -> FileId:
     return get_model_id(model)
 
 
+async def _read_published_models(peer: Peer) -> PublishedModels:
+    """Return the committed models, with each site's own scores."""
+    state = peer.history.state
+    if not may_mix_sites(peer.history, models := state.command_state.published_models):
+        return models
+    return separate_scores(peer.history, models, await read_commands(peer, state, ScoreModel))
+
+
 async def _create_response(request: web.Request, model: PublishedModel) -> web.Response:
-    model = find_published_model(await read_published_models(request.app[PEER]), model.name) or model
+    model = find_published_model(await _read_published_models(request.app[PEER]), model.name) or model
     return create_json_response(describe_published_model(model))
 
 

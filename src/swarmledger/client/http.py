@@ -21,15 +21,10 @@ from urllib.parse import urlsplit
 
 from swarmledger.channels import OPEN_PATH
 from swarmledger.client.handover import Channel, ChannelPool
-from swarmledger.client.tls import (
-    CA_FILE_VARIABLE,
-    PinnedCertificate,
-    TrustedAuthorities,
-    Verification,
-    check_plain_http_host,
-)
+from swarmledger.client.tls import CA_FILE_VARIABLE, PinnedCertificate, TrustedAuthorities, Verification
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import read_token, read_toml
+from swarmledger.plain_http import check_plain_http_host
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 # The peer's own timeout for a command grows with the member count and the load, and its error names the cause.

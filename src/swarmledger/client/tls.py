@@ -1,13 +1,11 @@
 """How a client verifies a peer's API over HTTPS. The files are read for each connection, so they can be renewed."""
 
 import functools
-import ipaddress
 import math
 import re
 import socket
 import ssl
 import time
-from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,7 +13,6 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import read_text
 
 CA_FILE_VARIABLE = "SWARMLEDGER_CA_FILE"
-PLAIN_HTTP_VARIABLE = "SWARMLEDGER_ALLOW_PLAIN_HTTP"
 RENEWAL_TIMEOUT_SECONDS = 300.0
 _MAX_FILE_BYTES = 16 * 1024 * 1024
 _CERTIFICATE_PATTERN = re.compile(f"{ssl.PEM_HEADER}[A-Za-z0-9+/=\\s]+{ssl.PEM_FOOTER}")
@@ -75,22 +72,6 @@ class PinnedCertificate(NamedTuple):
 
 
 Verification = TrustedAuthorities | PinnedCertificate
-
-
-def check_plain_http_host(host: str, environment: Mapping[str, str], subject: str) -> None:
-    """Refuse a `host` beyond loopback. A name that does not resolve passes, and fails when it is used."""
-    if environment.get(PLAIN_HTTP_VARIABLE) == "1":
-        return
-    try:
-        address_infos = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)
-    except (OSError, UnicodeError):
-        return
-    if not all(ipaddress.ip_address(info[4][0]).is_loopback for info in address_infos):
-        raise SwarmLedgerError(
-            f"{subject} is no loopback address, so tokens and models would cross the network unencrypted; set "
-            "api_tls_certificate and api_tls_key in peer.toml and use https://, or set "
-            f"{PLAIN_HTTP_VARIABLE}=1 if that network stays inside one machine"
-        )
 
 
 def read_certificates(path: Path) -> list[str]:

@@ -6,7 +6,6 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.model_records import (
     ModelOperation,
     PublishedModel,
-    PublishedModels,
     PublishModel,
     RetractModel,
     ScoreModel,
@@ -17,7 +16,6 @@ from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.privacy import refuse_unnoised_values
 from swarmledger.peer.queries import (
-    read_commands,
     refuse_if_forked,
     require_admission,
     require_history,
@@ -26,7 +24,6 @@ from swarmledger.peer.queries import (
     require_recovery,
     wait_for_leader_log,
 )
-from swarmledger.site.published_scores import may_mix_sites, separate_scores
 from swarmledger.text import format_bytes
 
 
@@ -51,14 +48,6 @@ async def submit_model_operation(peer: Peer, operation: ModelOperation) -> Publi
     await peer.commands.submit_command(lambda _: operation)
     _check_operation(peer, operation)
     return await get_published_model(peer, operation.name)
-
-
-async def read_published_models(peer: Peer) -> PublishedModels:
-    """Return the committed models, with each site's own scores."""
-    state = peer.history.state
-    if not may_mix_sites(peer.history, models := state.command_state.published_models):
-        return models
-    return separate_scores(peer.history, models, await read_commands(peer, state, ScoreModel))
 
 
 async def get_published_model(peer: Peer, name: str) -> PublishedModel:
