@@ -41,7 +41,7 @@ typedef struct {
 
 /* The parts of the work space. All jobs of a call share it, so that it stays in the cache. */
 typedef struct {
-    uint8_t *exact, *exact_base, *delta, *flags, *encoded, *nodes;
+    uint8_t *exact, *exact_base, *delta, *flags, *codes, *encoded, *nodes;
 } WorkSpace;
 
 static size_t count_run_bytes(const Run *run) { return (size_t)run->count * get_width((ElementType)run->type); }
@@ -136,11 +136,11 @@ static uint8_t *allocate_work_space(WorkSpace *space, const Batch *batches, Py_s
             output_size = Py_MAX(output_size, align_size(get_output_capacity(job, batch)));
         }
     size_t delta_size = align_size(get_delta_capacity(chunk_size));
-    uint8_t *memory = PyMem_Malloc(2 * chunk_size + delta_size + flags_size + output_size + get_digest_work_size(output_size));
+    uint8_t *memory = PyMem_Malloc(2 * chunk_size + delta_size + flags_size + 2 * output_size + get_digest_work_size(output_size));
     if (!memory) return NULL;
     space->exact = memory, space->exact_base = space->exact + chunk_size, space->delta = space->exact_base + chunk_size;
-    space->flags = space->delta + delta_size, space->encoded = space->flags + flags_size;
-    space->nodes = space->encoded + output_size;
+    space->flags = space->delta + delta_size, space->codes = space->flags + flags_size;
+    space->encoded = space->codes + output_size, space->nodes = space->encoded + output_size;
     return memory;
 }
 
@@ -215,14 +215,17 @@ static size_t encode_chunk(uint8_t *output, Figures *figures, const Job *job, co
     }
     uint8_t *start = matrices.run_count ? append_bytes(output, batch->prefix.data, batch->prefix.size) : output;
     uint8_t *next = start;
+    Bytes codes = {space->codes, 0};
     if (matrices.run_count) {
+        /* The codes come first, because their arithmetic hides the latency of the memory. */
+        codes.size =
+            quantize(space->codes, matrices, chunk, 0, base, batch->limit, batch->seed, &figures->squared_matrix_distance);
         size_t size = encode_flags(space->flags, matrices, chunk, base);
         if (size != batch->default_flags.size || memcmp(space->flags, batch->default_flags.data, size))
             next = append_bytes(append_length(next, HAS_FLAGS + (uint32_t)size), space->flags, size);
     }
     next = append_bytes(append_length(next, (uint32_t)exact.size), exact.data, exact.size);
-    if (matrices.run_count)
-        next += quantize(next, matrices, chunk, 0, base, batch->limit, batch->seed, &figures->squared_matrix_distance);
+    next = append_bytes(next, codes.data, codes.size);
     figures->squared_distance += figures->squared_matrix_distance;
     if (job->delta_type != NO_TYPE)
         next = start + replace_by_shorter_delta(start, (size_t)(next - start), job, batch->seed, space->delta);
