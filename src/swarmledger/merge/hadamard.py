@@ -28,10 +28,11 @@ def rotate_values_back(values: Float32Array, signs: NDArray[np.int8]) -> None:
         window *= multipliers
 
 
-def hash_positions(positions: NDArray[np.uint32], seed: int) -> NDArray[np.uint32]:
+def hash_positions(positions: NDArray[np.uint32], seed: int | NDArray[np.uint64]) -> NDArray[np.uint32]:
     """Return 32 pseudorandom bits for each position: the signs of int2, and the rounding noise of int4."""
-    bits = positions + seed % 2**32
-    bits = (bits ^ bits >> 16) * 0x85EBCA6B + (seed >> 32)
+    low_word, high_word = (np.asarray(word, np.uint32) for word in (seed % 2**32, seed >> 32))
+    bits = positions + low_word
+    bits = (bits ^ bits >> 16) * 0x85EBCA6B + high_word
     bits = (bits ^ bits >> 13) * 0xC2B2AE35
     return np.asarray(bits ^ bits >> 16)
 

@@ -9,7 +9,7 @@ A record has these parts, all little-endian:
   all zeros of the base, and then the first and the last index of each range.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -46,11 +46,12 @@ class Blocks(NamedTuple):
 
 
 class Records(NamedTuple):
-    """One encoding. `rows` has the bytes from each block's record on, which are arbitrary for an unchanged block."""
+    """One encoding. `starts` has the offset in `data` of each block's record, or of the next one if it has none."""
 
-    rows: NDArray[np.uint8]
+    data: bytes
+    starts: list[int]
     is_changed: NDArray[np.bool]
-    sign_words: NDArray[np.uint32]
+    seed: int
     masks: dict[int, NDArray[np.bool]]
     """The elements that keep their bits, by the index of their block."""
 
@@ -86,33 +87,34 @@ def encode_records(blocks: Blocks, differences: NDArray[np.float64], seed: int) 
 
 def parse_records(blocks: Blocks, is_changed: NDArray[np.bool], data: bytes, seed: int) -> Records | None:
     """Return None if `data` is malformed."""
-    sizes = (SCALE_BYTES + 4 * _count_words(blocks.counts)) * is_changed
     starts, masks, offset = [], {}, 0
-    for index, size in enumerate(sizes.tolist()):
+    for index, (count, has_record) in enumerate(zip(blocks.counts.tolist(), is_changed.tolist(), strict=True)):
         starts.append(offset)
-        offset += size
+        if not has_record:
+            continue
+        offset += _WHOLE_RECORD_BYTES if count == BLOCK_SIZE else SCALE_BYTES + 4 * _count_words(count)
         if offset > len(data):
             return None
-        if size and data[starts[-1] + 1] << 8 & _HAS_MASK:
-            masks[index] = np.zeros(count := blocks.counts[index], bool)
+        if data[starts[-1] + 1] << 8 & _HAS_MASK:
+            masks[index] = np.zeros(count, bool)
             if (mask_size := _decode_mask(data, offset, blocks.is_base_zero[index, :count], masks[index])) is None:
                 return None
             offset += mask_size
-    if offset != len(data):
-        return None
-    padded = data + bytes(_WHOLE_RECORD_BYTES)
-    windows = np.ndarray((len(data) + 1, _WHOLE_RECORD_BYTES), np.uint8, padded, strides=(1, 1))
-    return Records(windows[starts], is_changed, _hash_sign_words(blocks.positions, seed), masks)
+    return Records(data, starts, is_changed, seed, masks) if offset == len(data) else None
 
 
-def decode_records(blocks: Blocks, encodings: Sequence[Records]) -> list[NDArray[np.float64]]:
-    """Return a row of differences for each block, for each of several encodings of the same blocks.
+def decode_records(blocks: Blocks, encodings: Sequence[Records]) -> Iterator[NDArray[np.float64]]:
+    """Yield a row of differences for each block, for each of several encodings of the same blocks.
 
     In memory each block is a column, so that every operation runs over long contiguous arrays.
     """
-    rows = np.concatenate([item.rows for item in encodings])
-    is_changed = np.concatenate([item.is_changed for item in encodings])
-    sign_words = np.concatenate([item.sign_words for item in encodings])
+    data = b"".join([*(item.data for item in encodings), bytes(_WHOLE_RECORD_BYTES)])
+    offsets = np.cumsum([0, *(len(item.data) for item in encodings[:-1])])
+    windows = np.ndarray((len(data) - _WHOLE_RECORD_BYTES + 1, _WHOLE_RECORD_BYTES), np.uint8, data, strides=(1, 1))
+    rows = windows[(np.array([item.starts for item in encodings]) + offsets[:, None]).ravel()]
+    is_changed = np.frombuffer(b"".join([item.is_changed.data for item in encodings]), bool)
+    seeds = np.array([item.seed for item in encodings], np.uint64)[:, None, None]
+    sign_words = _hash_sign_words(blocks.positions, seeds).reshape(-1, _SIGN_WORD_COUNT)
     counts = np.tile(blocks.counts, len(encodings))
     values = _decode_whole_blocks(rows[:, SCALE_BYTES:], sign_words)
     for count in set(blocks.counts.tolist()) - {BLOCK_SIZE}:
@@ -124,13 +126,13 @@ def decode_records(blocks: Blocks, encodings: Sequence[Records]) -> list[NDArray
             rotate_values_back(levels, signs[:, step, :count])
         values[:count, is_selected] = levels.T
     scale_bits = rows[:, :SCALE_BYTES].view("<u2")[:, 0].astype(np.int64)
-    differences = values.astype(np.float64)
-    differences *= ((scale_bits % _HAS_MASK + _SCALE_BIAS) << _SCALE_SHIFT).view(np.float64) * is_changed
-    results = [*differences.T.reshape(len(encodings), -1, BLOCK_SIZE)]
-    for result, encoding in zip(results, encodings, strict=True):
+    scales = ((scale_bits % _HAS_MASK + _SCALE_BIAS) << _SCALE_SHIFT).view(np.float64) * is_changed
+    for number, encoding in enumerate(encodings):
+        columns = slice(number * len(blocks.counts), (number + 1) * len(blocks.counts))
+        differences = (values[:, columns] * scales[columns]).T
         for index, is_masked in encoding.masks.items():
-            result[index, : len(is_masked)][is_masked] = 0
-    return results
+            differences[index, : len(is_masked)][is_masked] = 0
+        yield differences
 
 
 def _decode_whole_blocks(code_bytes: NDArray[np.uint8], sign_words: NDArray[np.uint32]) -> Float32Array:
@@ -170,7 +172,7 @@ def _count_words(count: CountT) -> CountT:
     return -(-count // len(_CODE_SHIFTS))
 
 
-def _hash_sign_words(positions: NDArray[np.int64], seed: int) -> NDArray[np.uint32]:
+def _hash_sign_words(positions: NDArray[np.int64], seed: int | NDArray[np.uint64]) -> NDArray[np.uint32]:
     return hash_positions((positions[:, None] + np.arange(_SIGN_WORD_COUNT)).astype(np.uint32), seed)
 
 

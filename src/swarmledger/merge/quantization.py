@@ -31,8 +31,8 @@ NARROW_CODE_BITS = range(3, 8)
 _SEED_BYTES = 8
 _STEP_SHIFT = 47
 _MIN_STEP, _MAX_STEP = 2.0**-1022, 2.0**1012
-# The int2 updates of a small chunk are decoded together, up to a size that stays in the cache.
-_INT2_GROUP_BLOCK_COUNT = 512
+# Several int2 updates are decoded together, because each NumPy operation waits for the GIL. A block takes about 4 KB.
+_MAX_GROUP_UPDATE_COUNT, _MAX_GROUP_BLOCK_COUNT = 16, 4096
 _VARIANCE_NAME = re.compile(r"(^|[._/])var(iance)?\Z")
 
 
@@ -223,6 +223,7 @@ def _decode_rows(
     bitmap_size = -(-len(counts) // 8)
     header_size = bitmap_size + _SEED_BYTES * is_int2
     group: list[int2.Records] = []
+    group_size = min(_MAX_GROUP_UPDATE_COUNT, _MAX_GROUP_BLOCK_COUNT // len(counts))
     for number, (encoded, code_bits) in enumerate(encodings, 1):
         if len(encoded) < header_size:
             yield None
@@ -237,7 +238,7 @@ def _decode_rows(
             yield None
             return
         group.append(records)
-        if number == len(encodings) or len(group) * len(counts) >= _INT2_GROUP_BLOCK_COUNT:
+        if number == len(encodings) or len(group) >= group_size:
             yield from int2.decode_records(blocks, group)
             group = []
 
