@@ -16,16 +16,16 @@ from pathlib import Path
 from typing import Any
 
 from swarmledger.merge import native
-from swarmledger.round import blocks, gather
+from swarmledger.round import blocks
 from swarmledger.round.checks import self_test, stage
 from swarmledger.round.secure import reduce, update
-from swarmledger.transfer import chunks
+from swarmledger.transfer import chunks, decoding
 
 TIMED_FUNCTIONS = [
     (stage, "_run_computation", ""),
     (chunks.LoadedChunks, "verify_buffers", "input digests"),
     (blocks, "compute_checksums", "block checksums"),
-    (gather, "measure_distances", "distance"),
+    (decoding, "measure_distances", "distance"),
     (self_test, "run_self_test", "self-test"),
     (reduce, "apply_checksums", "checksum lane"),
     (update, "apply_checksums", "checksum lane"),

@@ -35,12 +35,13 @@ def remove_sample() -> None:
 
 
 def remove_other_checks() -> None:
-    from swarmledger.round import blocks, gather
+    from swarmledger.round import blocks
     from swarmledger.round.checks import health
     from swarmledger.storage.models import StoredModel
+    from swarmledger.transfer import decoding
 
     blocks._verify_checksums = lambda *_: None
-    gather.measure_distances = lambda _, chunks, *__, **___: dict.fromkeys(chunks, 0.0)
+    decoding.measure_distances = lambda _, chunks, *__, **___: dict.fromkeys(chunks, 0.0)
     health.KernelHealth.verify_study_kernels = lambda *_, **__: None
     StoredModel.has_chunks = lambda *_: True
 

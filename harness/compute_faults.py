@@ -18,6 +18,7 @@ import numpy as np
 from swarmledger.cli.main import main
 from swarmledger.merge import native
 from swarmledger.merge.codecs import Codec
+from swarmledger.merge.codecs.batch_decoder import DecodingJob
 from swarmledger.merge.codecs.batch_encoder import EncodingBatch
 from swarmledger.merge.codecs.lossless import LosslessCodec
 from swarmledger.merge.codecs.quantized import QuantizedCodec
@@ -118,6 +119,19 @@ class ComputeFaults:
         after("encoding_kernel", native.kernels, "run_calls", _change_encodings)
         if native.HAS_BATCH_DIGESTS:
             self._patch_batch_encoder()
+            self._patch_batch_decoder()
+
+    def _patch_batch_decoder(self) -> None:
+        """The decoded bytes never leave the native call, so the flip is in the codes that it reads."""
+        decode_chunks = native.kernels.decode_chunks
+
+        def decode_with_flip(jobs: tuple[DecodingJob, ...], *arguments: Any) -> Any:
+            if self._take_fault("decoding"):
+                plan, offset, encoding, data, digest = jobs[0]
+                jobs = (plan, offset, encoding, self._copy_flipped(data), digest), *jobs[1:]
+            return decode_chunks(jobs, *arguments)
+
+        mock.patch.object(native.kernels, "decode_chunks", decode_with_flip).start()
 
     def _patch_batch_encoder(self) -> None:
         """A submission's call has its first run, the self-test and its second run."""

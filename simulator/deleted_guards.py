@@ -35,7 +35,7 @@ def delete_input_digest_check() -> None:
 
 def delete_read_back_check() -> None:
     def read_chunks(assembly: Any, indices: range) -> Any:
-        return assembly._content.read_chunks(indices.start, len(indices))
+        return assembly.content.read_chunks(indices.start, len(indices))
 
     _replace_attribute(ModelAssembly, "_read_chunks", read_chunks)
 

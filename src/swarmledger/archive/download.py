@@ -242,7 +242,7 @@ class Download:
         assert self._assembly is not None, f"a download in the state {self.state.name} got chunks"
         try:
             with store.invalidate_on_corruption():
-                batches = decoder.decode_reply(batch, self._manifest, self._assembly.verifier)
+                batches = decoder.decode_reply(batch, self._manifest, self._assembly.content)
                 await self._assembly.add_chunks(len(batch.indices), batches)
         except RpcError:
             # The base is not verified when it is read, because the result is.

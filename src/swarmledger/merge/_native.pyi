@@ -1,5 +1,6 @@
 from typing import Any
 
+from swarmledger.merge.codecs.batch_decoder import DecodingJob, DecodingResult
 from swarmledger.merge.codecs.batch_encoder import EncodingBatch
 from swarmledger.merge.native import KernelInputs
 from swarmledger.merge.quantization import Quantization
@@ -24,6 +25,22 @@ def run_calls(calls: tuple[KernelCall, ...], /) -> list[Any]:
 def encode_batches(
     batches: tuple[EncodingBatch, ...], /
 ) -> list[tuple[list[bytes], bytes, list[bytes], list[bytes]]]: ...
+def decode_chunks(
+    jobs: tuple[DecodingJob, ...],
+    base_descriptor: int,
+    target_descriptor: int,
+    with_distances: bool,
+    norm_types: int,
+    /,
+) -> list[DecodingResult | None]:
+    """Write each chunk that has its expected digest, unless `target_descriptor` is negative. It needs AVX2.
+
+    `norm_types` has a bit for each element type whose base's norm is measured.
+    """
+
+def decode_into(jobs: tuple[DecodingJob, ...], base_descriptor: int, output: Buffer, /) -> list[object | None]:
+    """Join the unverified chunks in `output`. It needs AVX2."""
+
 def sum_deltas(inputs: KernelInputs, base: Buffer, element_type: int, /) -> bytes | None: ...
 def quantize_differences(quantization: Quantization, differences: Buffer, base: Buffer, seed: int, /) -> bytes: ...
 def sum_codes(quantization: Quantization, inputs: KernelInputs, base: Buffer, /) -> bytes | None: ...

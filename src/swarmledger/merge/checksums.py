@@ -4,7 +4,7 @@ A checksum is Fletcher-4 in eight lanes: each lane has every eighth 32-bit word,
 which each adds up the previous one. A polynomial then joins the lanes. csrc/batch.c gives the same bytes.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -39,6 +39,10 @@ class ChunkVerifier:
 
     def __init__(self) -> None:
         self._checksums: dict[bytes, bytes] = {}
+
+    def add_checksums(self, checksums: Mapping[bytes, bytes]) -> None:
+        """Take the checksum for each digest. It must have been computed from the same buffer, before the digest."""
+        self._checksums.update(checksums)
 
     def find_wrong_chunk(
         self, chunks: Sequence[Buffer], digests: Sequence[bytes], checksums: Sequence[bytes] = ()

@@ -45,39 +45,58 @@ def compute_max_distance(
     return max_distance if max_distance < _MAX_DISTANCE else math.inf
 
 
+@functools.cache
+def get_noise_factors(is_masked: bool) -> Mapping[str, int]:
+    return {"F64": _FLOAT64_NOISE_FACTOR} | dict.fromkeys(("BF16", "F16") * is_masked, _DITHER_NOISE_FACTOR)
+
+
 def measure_distances(
     layout: ModelLayout, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer], *, is_masked: bool
 ) -> dict[int, float | None]:
     """Return each chunk's distance from its base beyond the noise of its dtypes, or None if a value is not finite."""
     kernels = native.kernels if native.is_enabled() else rotation
-    noise_factors = {"F64": _FLOAT64_NOISE_FACTOR} | dict.fromkeys(("BF16", "F16") * is_masked, _DITHER_NOISE_FACTOR)
+    noise_factors = get_noise_factors(is_masked)
     runs, jobs = [], []
     for index, chunk in chunks.items():
         for dtype, offset, byte_count in layout.get_segments(index):
             if (element_type := _FLOAT_ELEMENT_TYPES.get(dtype)) is not None:
                 part = slice(offset, offset + byte_count)
                 base = memoryview(bases[index])[part]
-                runs.append((index, dtype, byte_count))
+                runs.append((index, dtype))
                 jobs.append(RunInput(memoryview(chunk)[part], base, element_type))
                 if dtype in noise_factors:
                     # The base's norm is its distance from zeros, and is measured next, while the cache has the base.
                     jobs.append(RunInput(_get_zeros(layout.chunk_size)[:byte_count], base, element_type))
-    squares = iter(kernels.measure_runs(tuple(jobs)))
-    distances = dict.fromkeys(chunks, 0.0)
-    invalid_indices = set()
-    for index, dtype, byte_count in runs:
-        if not math.isfinite(distance := math.sqrt(next(squares))):
-            try:
-                check_chunk(layout, index, chunks[index])
-            except SchemaError:
-                invalid_indices.add(index)
-        if dtype in noise_factors:
-            limits = ml_dtypes.finfo(NUMPY_DTYPES[dtype])
-            base_norm = math.sqrt(next(squares)) + float(limits.tiny) * math.sqrt(byte_count)
-            distance -= noise_factors[dtype] * float(limits.eps) * base_norm
-        if distance > 0:
-            distances[index] = math.hypot(distances[index], distance)
-    return {index: None if index in invalid_indices else distance for index, distance in distances.items()}
+    results = iter(kernels.measure_runs(tuple(jobs)))
+    squares: dict[int, list[float]] = {index: [] for index in chunks}
+    for index, dtype in runs:
+        squares[index] += next(results), next(results) if dtype in noise_factors else 0.0
+    distances: dict[int, float | None] = {}
+    for index, chunk in chunks.items():
+        try:
+            if not all(map(math.isfinite, squares[index][::2])):
+                check_chunk(layout, index, chunk)
+            distances[index] = combine_squares(layout, index, squares[index], noise_factors)
+        except SchemaError:
+            distances[index] = None
+    return distances
+
+
+def combine_squares(
+    layout: ModelLayout, index: int, squares: Sequence[float], noise_factors: Mapping[str, int]
+) -> float:
+    """For each float segment, `squares` has the squared distance, and the base's squared norm if it has a factor."""
+    total, values = 0.0, iter(squares)
+    for dtype, _, byte_count in layout.get_segments(index):
+        if dtype in _FLOAT_ELEMENT_TYPES:
+            distance, base_norm = math.sqrt(next(values)), math.sqrt(next(values))
+            if dtype in noise_factors:
+                limits = ml_dtypes.finfo(NUMPY_DTYPES[dtype])
+                base_norm += float(limits.tiny) * math.sqrt(byte_count)
+                distance -= noise_factors[dtype] * float(limits.eps) * base_norm
+            if distance > 0:
+                total = math.hypot(total, distance)
+    return total
 
 
 @functools.cache

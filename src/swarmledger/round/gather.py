@@ -22,8 +22,6 @@ from swarmledger.archive.download import Download
 from swarmledger.ledger.entry import Entry, UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.merge.distance import measure_distances
-from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.merge_bounds import MergeBound
 from swarmledger.protocol.reports import MergeResult, ModelId
 from swarmledger.protocol.requests import ModelChunkRequest
@@ -33,7 +31,7 @@ from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import RETRY_SECONDS, Job
 from swarmledger.storage.models import CorruptModelError
 from swarmledger.transfer.chunks import EncodedChunk
-from swarmledger.transfer.decoding import ChunkBatch
+from swarmledger.transfer.decoding import ChunkBatch, DistanceMeter
 from swarmledger.transport.rpc import RpcError
 
 # A list may return, or a result be disputed. Further downloads of the same content are no progress.
@@ -65,7 +63,7 @@ class _MergePlan:
         self.result: MergeResult | None = None
         self.is_rejected = False
         """Whether the model is too distant for the signed updates of the leader's proposal."""
-        self._is_masked = bool(study.settings.secure_aggregation)
+        self._meter = DistanceMeter(self.distances, bool(study.settings.secure_aggregation))
         self._has_tested_decoder = False
         self.merge_id: bytes | None = difference.merge_id
         self.chunk_bytes = difference.chunk_bytes
@@ -116,7 +114,7 @@ class _MergePlan:
         else:
             chunks, byte_count = await self._fetch_chunks(download, source, indices, base.model_hash if base else b"")
         try:
-            await download.add_batch(ChunkBatch(indices, chunks, base, difference.keep_chunks, self._measure_chunks))
+            await download.add_batch(ChunkBatch(indices, chunks, base, difference.keep_chunks, self._meter))
         except RpcError:
             # A chunk that changed before it was stored must be merged or fetched again.
             for index in indices if source == self._services.signer.key else ():
@@ -151,10 +149,6 @@ class _MergePlan:
         byte_count = max(difference.file_capacity_bytes, difference.chunk_bytes * files.layout.chunk_count)
         free_bytes = await self._services.context.runtime.run_blocking(files.get_free_bytes)
         return free_bytes >= 2 * byte_count + tuning.FREE_SPACE_MARGIN_BYTES
-
-    def _measure_chunks(self, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer]) -> None:
-        layout = self._services.store.files.layout
-        self.distances.update(measure_distances(layout, chunks, bases, is_masked=self._is_masked))
 
 
 class Gather:

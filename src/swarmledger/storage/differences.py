@@ -8,16 +8,18 @@ import errno
 import functools
 import struct
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import NoReturn
 
 from swarmledger import tuning
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.merge import native
 from swarmledger.merge.codecs import create_codec, estimate_update_size
+from swarmledger.merge.codecs.batch_decoder import ENCODING_NUMBERS, create_jobs, is_batch_decoder_enabled
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import Buffer
-from swarmledger.storage.disk import File
-from swarmledger.storage.ranges import write_ranges
+from swarmledger.storage.disk import File, LocalFile
+from swarmledger.storage.ranges import allocate_buffer, read_ranges, write_ranges
 
 _MAGIC = b"swldiff1"
 _PREFIX = struct.Struct("<8s32s")
@@ -134,6 +136,10 @@ class DifferenceView:
         blocks: list[Buffer] = [layout.header[offset : offset + byte_count]] if offset < layout.header_size else []
         start = max(0, offset - layout.header_size)
         end = min(offset + byte_count - layout.header_size, layout.data_size)
+        first_index, chunk_offset = divmod(start, layout.chunk_size)
+        indices = range(first_index, -(-end // layout.chunk_size) if start < end else 0)
+        if (block := self.decode_natively(indices)) is not None:
+            return b"".join([*blocks, block[chunk_offset : chunk_offset + end - start]])
         while start < end:
             index, chunk_offset = divmod(start, layout.chunk_size)
             if (chunk := self._decode_chunk(index)) is None:
@@ -142,15 +148,35 @@ class DifferenceView:
             start += len(blocks[-1])
         return b"".join(blocks)
 
-    def _decode_chunk(self, index: int) -> Buffer | None:
-        chunk_offset, chunk_size = self._layout.get_chunk_range(index)
+    def decode_natively(self, indices: Sequence[int]) -> memoryview | None:
+        """Return the joined chunks at `indices`, or None if one needs its codec or cannot be decoded."""
+        if not (indices and is_batch_decoder_enabled() and isinstance(self._base_file, LocalFile)):
+            return None
+        records = [record for record in map(self._parse_record, indices) if record and record[2] in ENCODING_NUMBERS]
+        if len(records) < len(indices):
+            return None
+        buffers = read_ranges(self._difference_file, [record[:2] for record in records]).buffers
+        chunks = [(index, record[2], data, b"") for index, record, data in zip(indices, records, buffers, strict=True)]
+        block = allocate_buffer(sum(self._layout.get_chunk_range(index)[1] for index in indices))
+        results = native.kernels.decode_into(create_jobs(self._layout, chunks), self._base_file.descriptor, block)
+        return None if None in results else block
+
+    def _parse_record(self, index: int) -> tuple[int, int, str] | None:
+        """Return the offset, the size and the encoding of a chunk that the file holds."""
         if len(record := self._get_record(index)) < _RECORD.size:
             return None
         offset, byte_count, padded_encoding = _RECORD.unpack(record)
         if offset + byte_count > self._difference_size:
             return None
+        return offset, byte_count, padded_encoding.rstrip(b"\0").decode(errors="replace")
+
+    def _decode_chunk(self, index: int) -> Buffer | None:
+        chunk_offset, chunk_size = self._layout.get_chunk_range(index)
+        if (record := self._parse_record(index)) is None:
+            return None
+        offset, byte_count, encoding = record
         data: Buffer = self._difference_file.read(offset, byte_count)
-        if encoding := padded_encoding.rstrip(b"\0").decode(errors="replace"):
+        if encoding:
             base = self._base_file.read(self._layout.header_size + chunk_offset, chunk_size)
             try:
                 data = self._get_codec(encoding).decode_merged(index, data, base)

@@ -6,6 +6,7 @@ Until its full file is synced, a merged model may be stored as a difference file
 import contextlib
 import errno
 import hashlib
+import itertools
 import random
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -86,7 +87,12 @@ class ChunkFile:
     def read_chunk_list(
         self, indices: Iterable[int], *, with_digests: bool = False, with_checksums: bool = False
     ) -> ReadRanges:
+        indices = [*indices]
         ranges = [*map(self._get_file_range, indices)]
+        if isinstance(self.file, DifferenceView) and (block := self.file.decode_natively(indices)) is not None:
+            bounds = itertools.accumulate((byte_count for _, byte_count in ranges), initial=0)
+            buffers = [block[start:stop] for start, stop in itertools.pairwise(bounds)]
+            return ReadRanges(buffers, hash_chunks(buffers) if with_digests else [], [block], [])
         return read_ranges(self.file, ranges, with_digests=with_digests, with_checksums=with_checksums)
 
     def write_chunks(self, chunks: Mapping[int, Buffer]) -> None:

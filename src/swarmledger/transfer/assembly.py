@@ -13,7 +13,7 @@ from swarmledger.runtime.pipeline import OrderedConsumer
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
 from swarmledger.storage.ranges import advance_writeback, choose_batch_bytes
-from swarmledger.transfer.decoding import DecodedChunks
+from swarmledger.transfer.decoding import ChunkDigests
 
 # The reading runs this far ahead of the SHA-256.
 _MAX_UNHASHED_BATCH_COUNT = 4
@@ -44,8 +44,7 @@ class ModelAssembly:
     def __init__(self, content: ChunkFile, digests: dict[int, bytes], context: TaskContext) -> None:
         """`digests` has the chunks that the file already holds. The assembly adds each chunk that it writes."""
         self.digests = digests
-        self.verifier = content.verifier
-        self._content = content
+        self.content = content
         self._layout = content.layout
         self._context = context
         self._writes: set[asyncio.Task[None]] = set()
@@ -65,8 +64,8 @@ class ModelAssembly:
     def hashed_count(self) -> int:
         return self._file_hash.chunk_count
 
-    async def add_chunks(self, chunk_count: int, batches: Iterator[DecodedChunks]) -> None:
-        """Advance `batches` through `Runtime.run_compute`, and write each before the next is decoded."""
+    async def add_chunks(self, chunk_count: int, batches: Iterator[ChunkDigests]) -> None:
+        """Advance `batches`, which writes to `content`, through `Runtime.run_compute`."""
         if not self._is_closed:
             self._writes.add(write := self._context.tasks.start_task(self._write_chunks(chunk_count, batches)))
             write.add_done_callback(self._writes.discard)
@@ -89,17 +88,12 @@ class ModelAssembly:
             # It may have taken a write error, which a later fsync would then not report.
             await asyncio.shield(self._window_write)
         manifest = b"".join(self.digests[index] for index in range(self._layout.chunk_count))
-        return StoredModel(self._file_hash.sha256.finish_digest(), manifest, self._content)
+        return StoredModel(self._file_hash.sha256.finish_digest(), manifest, self.content)
 
-    async def _write_chunks(self, chunk_count: int, batches: Iterator[DecodedChunks]) -> None:
-        def write_batch(chunks: DecodedChunks) -> dict[int, bytes]:
-            if not self._content.is_view:
-                self._content.write_chunks({index: data for index, (data, _) in chunks.items()})
-            return {index: digest for index, (_, digest) in chunks.items()}
-
+    async def _write_chunks(self, chunk_count: int, batches: Iterator[ChunkDigests]) -> None:
         def decode_and_write() -> dict[int, bytes]:
             digests: dict[int, bytes] = {}
-            while not self._is_closed and (written := write_batch(next(batches, {}))):
+            while not self._is_closed and (written := next(batches, {})):
                 digests |= written
             return digests
 
@@ -125,7 +119,7 @@ class ModelAssembly:
             return self._written_count * self._layout.chunk_size - offset
 
         while await self._progressed.wait_until(lambda: count_new_bytes() >= tuning.WRITEBACK_WINDOW_BYTES):
-            start_writeback = functools.partial(self._content.file.start_writeback, offset, count_new_bytes())
+            start_writeback = functools.partial(self.content.file.start_writeback, offset, count_new_bytes())
             offset += count_new_bytes()
             await self._context.runtime.run_blocking(start_writeback)
 
@@ -138,7 +132,7 @@ class ModelAssembly:
             return offset + window_bytes <= self._written_count * self._layout.chunk_size and is_disk_idle()
 
         while await self._progressed.wait_until(is_window_due):
-            write_window = functools.partial(advance_writeback, self._content.file, offset, window_bytes)
+            write_window = functools.partial(advance_writeback, self.content.file, offset, window_bytes)
             self._window_write = self._context.tasks.start_task(self._context.runtime.run_blocking(write_window))
             await asyncio.shield(self._window_write)
             offset += window_bytes
@@ -158,7 +152,10 @@ class ModelAssembly:
             self._hasher.consume_items()
 
     def _read_chunks(self, indices: range) -> Buffer:
-        chunks, _, blocks, checksums = self._content.read_chunk_list(indices, with_checksums=True)
-        if self.verifier.find_wrong_chunk(chunks, [self.digests[index] for index in indices], checksums) is not None:
+        chunks, _, blocks, checksums = self.content.read_chunk_list(indices, with_checksums=True)
+        if (
+            self.content.verifier.find_wrong_chunk(chunks, [self.digests[index] for index in indices], checksums)
+            is not None
+        ):
             raise CorruptModelError(None, f"a chunk from {indices[0]} to {indices[-1]} changed after it was written")
         return blocks[0] if len(blocks) == 1 else b"".join(blocks)

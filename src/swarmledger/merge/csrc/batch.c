@@ -4,11 +4,10 @@
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <errno.h>
-#include <unistd.h>
 
 #include "batch.h"
 #include "checksum.h"
+#include "files.h"
 
 #ifdef HAS_VECTOR_KERNELS
 #include <cpuid.h>
@@ -51,18 +50,8 @@ static int parse_ranges(RangeList *list, PyObject *tuple, const char *format) {
     return 1;
 }
 
-/* Returns the error number, or 0. A read may end early, at the end of the file. */
 static int transfer_range(int descriptor, Range *range, int is_write) {
-    while (range->transferred_size < (size_t)range->buffer.len) {
-        uint8_t *data = (uint8_t *)range->buffer.buf + range->transferred_size;
-        size_t size = range->buffer.len - range->transferred_size;
-        off_t offset = range->offset + range->transferred_size;
-        ssize_t result = is_write ? pwrite(descriptor, data, size, offset) : pread(descriptor, data, size, offset);
-        if (result < 0 && errno != EINTR) return errno;
-        if (result == 0) return is_write ? EIO : 0;
-        range->transferred_size += result > 0 ? result : 0;
-    }
-    return 0;
+    return transfer_bytes(descriptor, range->buffer.buf, range->buffer.len, range->offset, is_write, &range->transferred_size);
 }
 
 static PyObject *get_size(const Range *range) { return PyLong_FromSize_t(range->transferred_size); }

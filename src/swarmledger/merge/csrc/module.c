@@ -5,7 +5,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "kernels.h"
+#include "chunks.h"
 
 typedef struct {
     Py_buffer *buffers;
@@ -207,17 +207,6 @@ static PyObject *call_intersect_flags(PyObject *module, PyObject *arguments) {
     if (!result || !is_valid) return finish_decoding(result, 0);
     if (_PyBytes_Resize(&result, (Py_ssize_t)size) < 0) return NULL;
     return Py_BuildValue("NO", result, has_flags ? Py_True : Py_False);
-}
-
-/* Copies `exact` to the bytes of `output` that are in no run. */
-static void fill_gaps(uint8_t *output, size_t size, Quantization quantization, const uint8_t *exact) {
-    size_t offset = 0;
-    for (const Run *run = quantization.runs; run < quantization.runs + quantization.run_count; run++) {
-        memcpy(output + offset, exact, run->offset - offset);
-        exact += run->offset - offset;
-        offset = run->offset + run->count * get_width(run->type);
-    }
-    memcpy(output + offset, exact, size - offset);
 }
 
 /* The kernels that every byte of a model passes through. `run_calls` runs many of them at once. */
@@ -442,11 +431,13 @@ static PyMethodDef methods[] = {
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, 0, methods};
 
+extern PyMethodDef decoding_methods[];
 extern PyMethodDef encoding_methods[];
 extern PyMethodDef ring_methods[];
 
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddFunctions(module, decoding_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, encoding_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, ring_methods) < 0) Py_CLEAR(module);
     return module;
