@@ -17,9 +17,10 @@ import numpy as np
 
 from swarmledger.cli.main import main
 from swarmledger.merge import native
-from swarmledger.merge.codecs import Codec
+from swarmledger.merge.codecs import Codec, batch_merger
 from swarmledger.merge.codecs.batch_decoder import DecodingJob
 from swarmledger.merge.codecs.batch_encoder import EncodingBatch
+from swarmledger.merge.codecs.batch_merger import MergeBatch
 from swarmledger.merge.codecs.lossless import LosslessCodec
 from swarmledger.merge.codecs.quantized import QuantizedCodec
 from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunk
@@ -64,7 +65,7 @@ class ComputeFaults:
             encodings[index] = copy_flipped(encodings[index][0]), encodings[index][1]
 
         def flip_merged_chunk(
-            merged: dict[int, Any], codec: Codec, _: object, bases: dict[int, Buffer], *__: Any
+            merged: dict[int, Any], _layout: object, codec: Codec, _: object, bases: dict[int, Buffer], *__: Any
         ) -> None:
             """A study with one group has no partial sum. A flip in its sums gives a valid encoding of other values."""
             index = choose([*merged])
@@ -102,13 +103,9 @@ class ComputeFaults:
         for codec in (LosslessCodec, QuantizedCodec):
             after("difference", codec, "combine_sums", flip_result)
             self._replace_arguments("shared_sum", codec, "sum_inputs", _repeat_last_input)
-            self._replace_arguments("shared_sum", codec, "create_merging_steps", _repeat_last_input)
-        after("difference", Codec, "merge_chunks", flip_encoding)
-        after("partial_sum", Codec, "merge_chunks", flip_merged_chunk)
-        run_calls = native.kernels.run_calls
-        mock.patch.object(
-            native.kernels, "run_calls", lambda calls: run_calls(tuple(map(self._scale_merged_sums, calls)))
-        ).start()
+        after("difference", batch_merger, "merge_chunks", flip_encoding)
+        after("partial_sum", batch_merger, "merge_chunks", flip_merged_chunk)
+        self._patch_batch_merger()
         self._replace_arguments("shared_sum", RingCodec, "combine_sums", _increment_sample_count)
         self._replace_arguments("shared_encoding", Codec, "encode_chunks", _skip_first_chunk)
         self._replace_arguments("shared_encoding", RingCodec, "measure_chunks", _skip_first_chunk)
@@ -150,13 +147,30 @@ class ComputeFaults:
 
         mock.patch.object(native.kernels, "encode_batches", encode_with_faults).start()
 
-    def _scale_merged_sums(self, call: Any) -> Any:
-        """A kernel that sums and combines has no sums to change, but a smaller divisor has the same effect."""
-        name, arguments = call
-        position = {"merge_deltas": 1, "merge_codes": 3}.get(name)
-        if position is None or not self._take_fault("sum_kernel"):
-            return call
-        return name, (*arguments[:position], arguments[position] / 1.25, *arguments[position + 1 :])
+    def _patch_batch_merger(self) -> None:
+        """An owner's call has its first run, the self-test and its second run, which digests the inputs."""
+        merge_batches = native.kernels.merge_batches
+
+        def merge_with_faults(batches: tuple[MergeBatch, ...]) -> list[Any]:
+            is_checked, changed = batches[-1].with_input_digests, [*batches]
+            if self._take_fault("shared_sum"):
+                changed = [*map(_repeat_last_update, changed)]
+            for position, batch in enumerate(changed):
+                is_lossless = not batch.parameters.default_flags
+                if self._take_fault("sum_kernel") or (is_lossless and self._take_fault("encoding_kernel")):
+                    changed[position] = _scale_sums(batch)
+            if is_checked and self._take_fault("partial_sum"):
+                changed[0] = _scale_sums(changed[0])
+            results = merge_batches(tuple(changed))
+            if is_checked and changed[-1].inputs is not batches[-1].inputs:
+                results[-1] = results[-1][0], *merge_batches(batches[-1:])[0][1:]
+            if is_checked and results[0][0][0] and self._take_fault("difference"):
+                encoded, decoded, digest, _ = results[0][0][0]
+                encoded = bytes(self._copy_flipped(encoded))
+                results[0][0][0] = encoded, decoded, digest, hash_chunk(encoded)
+            return results
+
+        mock.patch.object(native.kernels, "merge_batches", merge_with_faults).start()
 
     def _flip_bit(self, data: Buffer) -> None:
         """Write through the address, as a faulty memory cell does, because `data` may be read-only."""
@@ -208,6 +222,17 @@ def _repeat_last_input(index: int, inputs: list[Any], *arguments: Any) -> tuple[
     return index, [inputs[0]._replace(data=inputs[-1].data), *inputs[1:]], *arguments
 
 
+def _repeat_last_update(batch: MergeBatch) -> MergeBatch:
+    chunk_count = len(batch.plans)
+    return batch._replace(inputs=batch.inputs[-chunk_count:] + batch.inputs[chunk_count:])
+
+
+def _scale_sums(batch: MergeBatch) -> MergeBatch:
+    """A kernel that sums and combines has no sums to change, but a smaller divisor has the same effect."""
+    divisor: Any = batch.parameters.total_sample_count / 1.25
+    return batch._replace(parameters=batch.parameters._replace(total_sample_count=divisor))
+
+
 def _increment_sample_count(*arguments: Any) -> tuple[Any, ...]:
     return *arguments[:3], arguments[3] + 1, *arguments[4:]
 
@@ -240,10 +265,6 @@ def _change_first_output(result: Any, change: Callable[[Buffer], Buffer]) -> Any
 
 def _change_encodings(results: list[Any], calls: Any) -> None:
     for index, (name, _) in enumerate(calls):
-        if name == "merge_deltas" and results[index]:
-            middle = len(encoded := bytearray(results[index])) // 2
-            encoded[middle] ^= 0x10
-            results[index] = bytes(encoded)
         if name in ("encode_delta", "quantize_update") and (encoded := bytearray(results[index][0])):
             encoded[len(encoded) // 2] ^= 0x10
             results[index] = bytes(encoded), results[index][1]

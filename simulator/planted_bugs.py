@@ -123,6 +123,7 @@ def plant_chunk_from_old_list() -> None:
     for reducer_class in (PlainReducer, MaskedReducer):
         _wrap_function(reducer_class, "combine_sums")(reuse_first_chunk)
         _wrap_function(reducer_class, "merge_chunks")(reuse_first_batch_chunk)
+    _wrap_function(PlainReducer, "merge_natively")(lambda *_: None)
 
 
 def plant_needless_withholding() -> None:

@@ -18,6 +18,7 @@ from swarmledger.ledger.settings import parse_settings, update_settings
 from swarmledger.merge import layout as layout_module
 from swarmledger.merge import native
 from swarmledger.merge.codecs import COMPRESSION_NAMES, MergeInput, create_codec
+from swarmledger.merge.codecs.batch_merger import merge_chunks
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.quantization import CODE_BITS
 from swarmledger.merge.rules import RULE_NAMES
@@ -82,7 +83,7 @@ def run_round(
         inputs = {
             index: [MergeInput(chunks[index], *rest) for chunks, *rest in groups[0]] for index in range(len(merged))
         }
-        results = codec.merge_chunks(inputs, dict(enumerate(base_chunks)), total_sample_count).values()
+        results = merge_chunks(layout, codec, inputs, dict(enumerate(base_chunks)), total_sample_count).values()
         assert ([encoded for encoded, _ in results], b"".join(chunk for _, chunk in results)) == (merged, data)
     model, offset = {}, 0
     for spec in layout.tensors:

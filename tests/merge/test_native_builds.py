@@ -25,7 +25,16 @@ class Shard:
 sys.exit(pytest.main(["-x", "-q", "-s", sys.argv[2]], plugins=[Shard()]))
 """
 # Under the sanitizers, a shard takes about a minute.
-SHARD_COUNTS = {"batch_decoder": 1, "batch_encoder": 1, "codecs": 3, "constraints": 1, "delta": 1, "int2": 1, "ring": 1}
+SHARD_COUNTS = {
+    "batch_decoder": 1,
+    "batch_merger": 1,
+    "batch_encoder": 1,
+    "codecs": 3,
+    "constraints": 1,
+    "delta": 1,
+    "int2": 1,
+    "ring": 1,
+}
 
 
 def build_sanitized_module(flag, directory):

@@ -81,6 +81,7 @@ def corrupt_sums(study, site, value):
         return {index: reducer.combine_sums(index, [data], bases[index]) for index, data in sums.items()}
 
     PlainReducer.sum_inputs, PlainReducer.merge_chunks = compute_wrong_sum, merge_in_two_operations
+    PlainReducer.merge_natively = lambda *_: None
 
 
 def corrupt_masks(site, wrong_indices):
@@ -197,18 +198,21 @@ def test_member_with_a_wrong_kernel_owns_no_chunks_until_it_passes_the_self_test
 
 def test_fault_that_begins_inside_a_merge_and_passes_the_self_test_repeats_the_merge():
     async def run_scenario(study):
-        site, run_calls, bases = study.sites[1], native.kernels.run_calls, []
+        site, merge_batches, bases = study.sites[1], native.kernels.merge_batches, []
 
-        def change_divisor(call):
-            if call[0] != "merge_deltas" or study.get_current_site() is not site:
-                return call
-            inputs, divisor, base, element_type = call[1]
-            if bytes(base) not in bases:
-                bases.append(bytes(base))
-            return call if bases.index(bytes(base)) < 6 else (call[0], (inputs, divisor / 1.001, base, element_type))
+        def merge_with_changed_divisor(batch):
+            parameters = batch.parameters._replace(total_sample_count=batch.parameters.total_sample_count / 1.001)
+            result, (wrong_chunks, *_) = merge_batches((batch, batch._replace(parameters=parameters)))
+            for position, base in enumerate(map(bytes, batch.bases)):
+                if wrong_chunks[position] and study.get_current_site() is site:
+                    if base not in bases:
+                        bases.append(base)
+                    if bases.index(base) >= 6:
+                        result[0][position] = wrong_chunks[position]
+            return result
 
         tuning.WORK_BATCH_BYTES = 1024
-        native.kernels.run_calls = lambda calls: run_calls(tuple(map(change_divisor, calls)))
+        native.kernels.merge_batches = lambda batches: [*map(merge_with_changed_divisor, batches)]
         await wait_for_more_rounds(study, 1)
         assert list_faulty_names(study) == {site.name} and not get_latest_entry(study).excluded
 

@@ -2,6 +2,7 @@ from typing import Any
 
 from swarmledger.merge.codecs.batch_decoder import DecodingJob, DecodingResult
 from swarmledger.merge.codecs.batch_encoder import EncodingBatch
+from swarmledger.merge.codecs.batch_merger import MergeBatch
 from swarmledger.merge.native import KernelInputs
 from swarmledger.merge.quantization import Quantization
 from swarmledger.merge.ring.payloads import PayloadEncoding
@@ -16,10 +17,6 @@ def run_calls(calls: tuple[KernelCall, ...], /) -> list[Any]:
     decode_delta(encoded, base, element_type) -> chunk or None
     quantize_update and apply_codes, as in quantization.py
     encode_flags and apply_flags, as in constraints.py. apply_codes takes flags to apply as a further argument.
-    merge_deltas(inputs, divisor, base, element_type) -> encoded or None
-    merge_codes(runs, inputs, flag_inputs, divisor, limit, base, exact, seed) -> (chunk, (codes, flags or None)) or None
-
-    The last two give the result of a codec's `sum_inputs` and `combine_sums`, whose sums then stay in the cache.
     """
 
 def encode_batches(
@@ -40,6 +37,9 @@ def decode_chunks(
 
 def decode_into(jobs: tuple[DecodingJob, ...], base_descriptor: int, output: Buffer, /) -> list[object | None]:
     """Join the unverified chunks in `output`. It needs AVX2."""
+
+def merge_batches(batches: tuple[MergeBatch, ...], /) -> list[Any]:
+    """Return the fields of a `MergedBatch` for each."""
 
 def sum_deltas(inputs: KernelInputs, base: Buffer, element_type: int, /) -> bytes | None: ...
 def quantize_differences(quantization: Quantization, differences: Buffer, base: Buffer, seed: int, /) -> bytes: ...

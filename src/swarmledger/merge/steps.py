@@ -14,10 +14,8 @@ ResultT = TypeVar("ResultT")
 KernelName: TypeAlias = Literal[
     "encode_delta",
     "decode_delta",
-    "merge_deltas",
     "quantize_update",
     "apply_codes",
-    "merge_codes",
     "encode_flags",
     "apply_flags",
 ]

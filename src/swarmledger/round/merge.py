@@ -16,7 +16,7 @@ from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.reports import compute_attempt_id
 from swarmledger.round.assignment import Assignment
-from swarmledger.round.checks.stage import ComputedChunk, StageCheck
+from swarmledger.round.checks.stage import ComputedChunk, NativeRuns, StageCheck
 from swarmledger.round.differences import Difference
 from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.round.services import RoundServices
@@ -34,6 +34,8 @@ ComputeChunk = Callable[[int, list[Buffer], Buffer], EncodedChunk]
 """Takes a chunk index, that chunk of each input, and that chunk of the base model."""
 ComputeBatch = Callable[[Mapping[int, list[Buffer]], Mapping[int, Buffer]], Mapping[int, EncodedChunk]]
 """The same for several chunk indices."""
+MergeNatively = Callable[[LoadedChunks, Mapping[int, Buffer]], NativeRuns[Buffer] | None]
+"""Takes the inputs' chunks at the indices of the bases, in the same order."""
 
 
 def apply_to_batch(compute: ComputeChunk) -> ComputeBatch:
@@ -74,6 +76,7 @@ class Merge:
         groups: dict[int, list[UpdateHeader]] = {}
         for update in updates:
             groups.setdefault(state.members.get_group_index(update.signer), []).append(update)
+        self.layout = services.store.files.layout
         self.updates = updates
         self.list_id = list_id
         """The merge ID of the first attempt, which names the plans of all attempts."""
@@ -99,7 +102,7 @@ class Merge:
         self._state = state
         self._inputs = inputs
         self._store = services.store
-        self._health = services.kernel_health
+        self.health = services.kernel_health
         self._runtime = services.context.runtime
 
     def has_updates(self, updates: tuple[UpdateHeader, ...]) -> bool:
@@ -141,11 +144,16 @@ class Merge:
         return list(self.difference.chunks.find_missing(self.summed_chunks))
 
     async def reduce_inputs(
-        self, base: StoredModel, inputs: list[ChunkSet], arithmetic: Arithmetic, merge_batch: ComputeBatch | None = None
+        self,
+        base: StoredModel,
+        inputs: list[ChunkSet],
+        arithmetic: Arithmetic,
+        merge_batch: ComputeBatch | None = None,
+        merge_natively: MergeNatively | None = None,
     ) -> None:
         """Sum the group's `inputs` and combine the sums. Run until cancelled, because the assignment may change.
 
-        `merge_batch` does both at once, for a study with one group.
+        `merge_batch` does both at once, for a study with one group, and `merge_natively` with the stage's checks.
         """
 
         def compute_partial_sum(index: int, chunks: Sequence[Buffer], base_chunk: Buffer) -> EncodedChunk:
@@ -163,7 +171,9 @@ class Merge:
         if self._state.members.group_count == 1:
             merge_batch = merge_batch or apply_to_batch(compute_merged_chunk)
             output = self.difference.chunks
-            return await self.run_stage(base, self.summed_chunks, inputs, output, merge_batch, arithmetic.code_bits)
+            return await self.run_stage(
+                base, self.summed_chunks, inputs, output, merge_batch, arithmetic.code_bits, merge_natively
+            )
         sums = {index: self._inputs.get_chunks(sum_id) for index, sum_id in self.sum_ids.items()}
         stages = [run_stage(self._combined_chunks, [*sums.values()], self.difference.chunks, arithmetic.combine_sums)]
         if inputs:
@@ -178,9 +188,10 @@ class Merge:
         output: ChunkSet,
         compute: ComputeBatch,
         code_bits: int,
+        merge_natively: MergeNatively | None = None,
     ) -> None:
         """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
-        check = StageCheck(self._health, code_bits=code_bits, is_merge=True, is_exhaustive=self.attempt > 0)
+        check = StageCheck(self.health, code_bits=code_bits, is_merge=True, is_exhaustive=self.attempt > 0)
         running_indices: set[int] = set()
         start_lock = asyncio.Lock()
 
@@ -192,7 +203,7 @@ class Merge:
             return max(1, 4 * get_max_batch_bytes(layout) // (input_bytes + 3 * layout.chunk_size))
 
         def list_ready_indices(max_count: int = 1) -> list[int]:
-            if self._health.is_faulty:
+            if self.health.is_faulty:
                 return []
             unstarted = itertools.filterfalse(running_indices.__contains__, output.find_missing(indices))
             missing = itertools.islice(unstarted, max_count)
@@ -219,12 +230,20 @@ class Merge:
         def compute_and_store(batch: list[int]) -> None:
             loaded = LoadedChunks(inputs, batch)
             compute_loaded = functools.partial(compute_batch, batch, loaded)
+
+            def compute_natively(bases: Mapping[int, Buffer]) -> NativeRuns[Buffer] | None:
+                if merge_natively is None or [*bases] != batch:
+                    return None
+                return merge_natively(loaded, bases)
+
             last_index = max(indices[-1:], default=0)
-            check.compute_and_store(base, batch, compute_loaded, last_index, store_results, loaded.verify_buffers)
+            check.compute_and_store(
+                base, batch, compute_loaded, last_index, store_results, loaded.verify_buffers, compute_natively
+            )
 
         def compute_batches(job_indices: list[int], batch_count: int) -> None:
             for start in range(0, len(job_indices), batch_count):
-                compute_and_store(job_indices[start : start + batch_count])
+                compute_and_store(sorted(job_indices[start : start + batch_count]))
 
         async def run_job(job_indices: list[int], batch_count: int) -> None:
             try:

@@ -221,6 +221,8 @@ class LoadedChunks:
         ]
         self.buffers: list[Buffer] = []
         """The first set's chunks, then the second's, and so on."""
+        self.buffer_digests = b""
+        """Their joined digests, if a user has computed them after its last read. `verify_buffers` takes them."""
         stored = read_stored_chunks([reference.data for *_, reference in self._sources], is_verified=False)
         for (chunks, index, _), data in zip(self._sources, stored, strict=True):
             if data is None:
@@ -233,6 +235,9 @@ class LoadedChunks:
 
     def verify_buffers(self) -> int:
         """Raise CorruptModelError if a stored chunk has changed. Replace changed copies, and return their number."""
+        digests, self.buffer_digests = self.buffer_digests, b""
+        if digests and digests == b"".join([reference.data_digest for _, _, reference in self._sources]):
+            return 0
         replaced_count = 0
         for position, digest in enumerate(hash_chunks(self.buffers)):
             chunks, index, reference = self._sources[position]

@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 from swarmledger.merge import delta, native
 from swarmledger.merge.codecs.quantized import CACHED_LAYOUT_COUNT, get_exact_layout
-from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.layout import ModelLayout, Segment
 from swarmledger.merge.quantization import CODE_BITS
 from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, Buffer
 
@@ -40,10 +40,17 @@ class _Plans(dict[int, bytes]):
                 segments.extend((native.KERNEL_TYPES.index(dtype), offset, element_count, 0))
         exact_bytes = sum(segment.byte_count for segment in parts.exact_segments)
         exact_type = delta.choose_element_type(exact_layout, index) if exact_bytes else 0
-        counts = len(parts.runs) // (4 * segments.itemsize), len(segments) // 4
-        header = array("q", (byte_count, exact_bytes, delta.choose_element_type(layout, index), exact_type, *counts))
+        header = array("q", (byte_count, exact_bytes, delta.choose_element_type(layout, index), exact_type))
+        header.extend(map(_find_mean_type, (layout.get_segments(index), parts.exact_segments)))
+        header.extend((parts.has_16_bit_runs, len(parts.runs) // (4 * segments.itemsize), len(segments) // 4))
         plan = self[index] = header.tobytes() + parts.runs + segments.tobytes()
         return plan
+
+
+def _find_mean_type(segments: list[Segment]) -> int:
+    """Return -1 unless the kernels of the mean can take the segments as one array."""
+    is_supported = len(segments) == 1 and segments[0].dtype in ("F32", "BF16", "F16")
+    return native.KERNEL_TYPES.index(segments[0].dtype) if is_supported else -1
 
 
 get_chunk_plans = functools.lru_cache(maxsize=CACHED_LAYOUT_COUNT)(_Plans)

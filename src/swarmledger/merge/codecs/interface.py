@@ -20,6 +20,18 @@ class EncodingParameters(NamedTuple):
     seed: int = 0
 
 
+class MergeParameters(NamedTuple):
+    """What `batch_merger.py` needs to merge a list of updates. The defaults are those of `lossless`."""
+
+    weights: tuple[tuple[int, float | None, float], ...]
+    """For each update: its sample count, its clipping factor or None, and its magnitude limit."""
+    total_sample_count: int
+    encoding_number: int = 1
+    default_flags: bytes = b""
+    max_difference: float = 0.0
+    seed: int = 0
+
+
 class Codec(abc.ABC):
     """Immutable and thread-safe. `base` is always chunk `index` of the previous model, and `bases` has such chunks.
 
@@ -39,22 +51,6 @@ class Codec(abc.ABC):
             }
         )
 
-    def merge_chunks(
-        self,
-        inputs: Mapping[int, Sequence[MergeInput]],
-        bases: Mapping[int, Buffer],
-        total_sample_count: int,
-        keeps_indices: bool = False,
-    ) -> dict[int, tuple[Buffer, Buffer]]:
-        """For a study with one group, return each chunk's result of `combine_sums` and its decoded bytes."""
-        create_steps = self.create_merging_steps
-        return run_batch(
-            {
-                index: create_steps(index, items, total_sample_count, bases[index], keeps_indices)
-                for index, items in inputs.items()
-            }
-        )
-
     def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:
         """Return the model's chunk. There is no checksum: the caller verifies the result against the manifest."""
         return run_steps(self.create_decoding_steps(index, encoded, base))
@@ -70,10 +66,10 @@ class Codec(abc.ABC):
         """Return the steps of `encode_chunks` for one chunk."""
 
     @abc.abstractmethod
-    def create_merging_steps(
-        self, index: int, inputs: Sequence[MergeInput], total_sample_count: int, base: Buffer, keeps_indices: bool
-    ) -> Steps[tuple[Buffer, Buffer]]:
-        """Return the steps of `merge_chunks` for one chunk."""
+    def get_merge_parameters(
+        self, updates: Sequence[tuple[int, float]], total_sample_count: int
+    ) -> MergeParameters | None:
+        """`updates` has each sample count and distance. Return None for a rule that has no native kernel."""
 
     @abc.abstractmethod
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:

@@ -7,7 +7,7 @@ the same bytes.
 from collections.abc import Sequence
 
 from swarmledger.merge import delta, native
-from swarmledger.merge.codecs.interface import Codec, EncodingParameters
+from swarmledger.merge.codecs.interface import Codec, EncodingParameters, MergeParameters
 from swarmledger.merge.codecs.sizes import estimate_update_size
 from swarmledger.merge.delta import decode_delta, encode_delta
 from swarmledger.merge.layout import ChunkLayout, ModelLayout
@@ -16,7 +16,7 @@ from swarmledger.merge.rules.clipped_mean import compute_squared_distance
 from swarmledger.merge.rules.mean import MeanRule
 from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, Buffer, SchemaError
 from swarmledger.merge.steps import Steps
-from swarmledger.merge.validation import check_encoded_update
+from swarmledger.merge.validation import check_encoded_update, compute_magnitude_limit
 
 
 class ExactArithmetic:
@@ -61,17 +61,13 @@ class ExactArithmetic:
                 merged[byte_range] = memoryview(base)[byte_range]
         return encode_delta(self._layout, index, merged, base)
 
-    def create_merging_steps(
-        self, index: int, inputs: Sequence[MergeInput], total_sample_count: int, base: Buffer, keeps_indices: bool
-    ) -> Steps[tuple[Buffer, Buffer]]:
-        encoded: Buffer | None = None
-        if (element_type := self._find_mean_type(index, base)) is not None:
-            encoded = yield "merge_deltas", (self._weigh_inputs(inputs), total_sample_count, base, element_type)
-        # After a malformed input, the separate operations raise the error.
-        if encoded is None:
-            sums = self.sum_inputs(index, inputs, base)
-            encoded = self.combine_sums(index, [sums], total_sample_count, base, keeps_indices)
-        return encoded, (yield from self.create_decoding_steps(index, encoded, base))
+    def get_merge_parameters(
+        self, updates: Sequence[tuple[int, float]], total_sample_count: int
+    ) -> MergeParameters | None:
+        if not isinstance(rule := self._rule, MeanRule):
+            return None
+        weights = ((count, rule.compute_scale(distance), compute_magnitude_limit(count)) for count, distance in updates)
+        return MergeParameters(tuple(weights), total_sample_count)
 
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
         return delta.create_decoding_steps(self._layout, index, encoded, base)

@@ -26,7 +26,7 @@ from numpy.typing import NDArray
 
 from swarmledger.merge import constraints, delta, native, quantization
 from swarmledger.merge.bitmap import convert_deflate_stream
-from swarmledger.merge.codecs.interface import Codec, EncodingParameters
+from swarmledger.merge.codecs.interface import Codec, EncodingParameters, MergeParameters
 from swarmledger.merge.codecs.lossless import ExactArithmetic
 from swarmledger.merge.codecs.sizes import estimate_update_size
 from swarmledger.merge.constraints import DEFAULT_FLAGS
@@ -212,33 +212,12 @@ class QuantizedCodec(Codec):
             return _join_parts(exact, codes)
         return run_steps(self._join_merged(index, exact, codes, flags if has_flags else None, base))[0]
 
-    def create_merging_steps(
-        self, index: int, inputs: Sequence[MergeInput], total_sample_count: int, base: Buffer, keeps_indices: bool
-    ) -> Steps[tuple[Buffer, Buffer]]:
-        runs, exact_base = self._split_chunk(index, base)
-        exact = exact_values = exact_base
-        result = None
-        if runs and native.is_enabled():
-            exact_inputs, *kernel_inputs = yield from self._split_updates(index, inputs, runs, base)
-            if exact_base:
-                exact, exact_values = yield from self._exact_codec.create_merging_steps(
-                    index, exact_inputs, total_sample_count, exact_base, keeps_indices
-                )
-            arguments = total_sample_count, _MAX_MERGED_DIFFERENCE, base, exact_values, self._derive_seed("")
-            result = yield "merge_codes", (runs, *kernel_inputs, *arguments)
-        encoded: Buffer
-        # After a malformed input, the separate operations raise the error.
-        if result is None:
-            sums = self.sum_inputs(index, inputs, base)
-            encoded = self.combine_sums(index, [sums], total_sample_count, base, keeps_indices)
-        else:
-            chunk, (codes, flags) = result
-            encoded = _join_parts(exact, codes, flags)
-            if self._exact_layout.parts[index].has_16_bit_runs:
-                encoded = yield from self._replace_by_shorter_delta(index, encoded, chunk, base)
-            if not _is_delta(encoded):
-                return encoded, chunk
-        return encoded, (yield from self.create_decoding_steps(index, encoded, base))
+    def get_merge_parameters(
+        self, updates: Sequence[tuple[int, float]], total_sample_count: int
+    ) -> MergeParameters | None:
+        exact = self._exact_codec.get_merge_parameters(updates, total_sample_count)
+        fields = CODE_BITS[self._compression], DEFAULT_FLAGS, _MAX_MERGED_DIFFERENCE, self._derive_seed("")
+        return exact and MergeParameters(exact.weights, total_sample_count, *fields)
 
     def encode_merged(
         self,

@@ -11,7 +11,6 @@
 #include "files.h"
 
 #ifdef HAS_VECTOR_KERNELS
-enum { CACHE_LINE_BYTES = 64 };
 
 /* The kernel sets the fields from `is_decoded` on. `squares` has two values for each float segment. */
 typedef struct {
@@ -88,7 +87,7 @@ static PyObject *run_jobs(DecodingJob *jobs, Py_ssize_t count, Decoder decoder, 
     }
     if (decoder.output && output_size != total_size)
         return PyErr_Format(PyExc_ValueError, "output has %zu bytes, expected %zu", output_size, total_size);
-    max_size += -max_size % CACHE_LINE_BYTES;
+    max_size = align_size(max_size);
     uint8_t *memory = PyMem_Malloc(CACHE_LINE_BYTES + 2 * max_size + Py_MAX(work_size, get_digest_work_size(max_size)));
     uint8_t *zeros = PyMem_Calloc(decoder.norm_types ? max_size : 0, 1);
     int error = memory && zeros ? 0 : ENOMEM;

@@ -7,13 +7,11 @@
 
 #include "batch.h"
 #include "checksum.h"
+#include "chunks.h"
 
 #ifdef HAS_VECTOR_KERNELS
 
-/* codecs/quantized.py describes these. */
-enum { LENGTH_BYTES = 4, DELTA_HEADER_BYTES = LENGTH_BYTES + 8, DELTA_SAMPLE_BYTES = 16 * 1024, NO_TYPE = -1 };
-#define HAS_FLAGS 0x80000000u
-#define DELTA_SAMPLE_MARGIN 1.1
+enum { NO_TYPE = -1 };
 
 typedef struct {
     uint8_t digest[DIGEST_BYTES];
@@ -123,8 +121,6 @@ static void release_batch(Batch *batch) {
     PyMem_Free(batch->jobs);
 }
 
-static size_t align_size(size_t size) { return (size + 63) / 64 * 64; }
-
 /* Returns the allocation that holds all parts, or NULL. */
 static uint8_t *allocate_work_space(WorkSpace *space, const Batch *batches, Py_ssize_t count) {
     size_t chunk_size = 0, flags_size = 0, output_size = 0;
@@ -144,35 +140,11 @@ static uint8_t *allocate_work_space(WorkSpace *space, const Batch *batches, Py_s
     return memory;
 }
 
-static uint8_t *append_bytes(uint8_t *output, const void *data, size_t size) {
-    return (uint8_t *)memcpy(output, data, size) + size;
-}
-
-static uint8_t *append_length(uint8_t *output, uint32_t length) { return append_bytes(output, &length, LENGTH_BYTES); }
-
-/* Joins the bytes of `data` that are in no run. */
-static const uint8_t *gather_gaps(uint8_t *output, const uint8_t *data, size_t size, Quantization runs) {
-    uint8_t *next = output;
-    size_t offset = 0;
-    for (const Run *run = runs.runs; run < runs.runs + runs.run_count; run++) {
-        next = append_bytes(next, data + offset, (size_t)run->offset - offset);
-        offset = (size_t)run->offset + count_run_bytes(run);
-    }
-    append_bytes(next, data + offset, size - offset);
-    return output;
-}
-
 static double measure_runs(Quantization runs, const uint8_t *data, const uint8_t *base) {
     double total = 0;
     for (const Run *run = runs.runs; run < runs.runs + runs.run_count; run++)
         total += measure_run(data + run->offset, (Bytes){base + run->offset, count_run_bytes(run)}, (ElementType)run->type);
     return total;
-}
-
-/* Returns the delta in `work_space`, or `data` if that is no longer. */
-static Bytes encode_array(uint8_t *work_space, const uint8_t *data, Bytes base, int type, double *squared_distance) {
-    size_t size = encode_delta(work_space, data, base, (ElementType)type, squared_distance);
-    return size ? (Bytes){work_space, size} : (Bytes){data, base.size};
 }
 
 static Bytes encode_exact_part(const Job *job, const WorkSpace *space, double *squared_distance) {
@@ -187,20 +159,6 @@ static Bytes encode_exact_part(const Job *job, const WorkSpace *space, double *s
     if (job->exact_floats.run_count != 1 || count_run_bytes(job->exact_floats.runs) != job->exact_size)
         *squared_distance = measure_runs(job->exact_floats, data, base);
     return encoded;
-}
-
-/* Replaces the `size` bytes at `output` if the whole chunk's delta is shorter, and returns the resulting size. */
-static size_t replace_by_shorter_delta(uint8_t *output, size_t size, const Job *job, uint64_t seed, uint8_t *work_space) {
-    Bytes base = {job->base.buf, (size_t)job->base.len}, sample_base = {base.data, DELTA_SAMPLE_BYTES};
-    double unused_distance;
-    if (base.size >= 4 * DELTA_SAMPLE_BYTES) {
-        size_t sample_size = encode_array(work_space, job->chunk.buf, sample_base, job->delta_type, &unused_distance).size;
-        if ((double)(sample_size * base.size) > DELTA_SAMPLE_MARGIN * (double)size * DELTA_SAMPLE_BYTES) return size;
-    }
-    Bytes delta = encode_array(work_space, job->chunk.buf, base, job->delta_type, &unused_distance);
-    if (DELTA_HEADER_BYTES + delta.size >= size) return size;
-    append_bytes(append_bytes(append_length(output, UINT32_MAX), &seed, sizeof(seed)), delta.data, delta.size);
-    return DELTA_HEADER_BYTES + delta.size;
 }
 
 /* Returns the encoded size, and sets the distances of `figures`. */
@@ -228,7 +186,10 @@ static size_t encode_chunk(uint8_t *output, Figures *figures, const Job *job, co
     next = append_bytes(next, codes.data, codes.size);
     figures->squared_distance += figures->squared_matrix_distance;
     if (job->delta_type != NO_TYPE)
-        next = start + replace_by_shorter_delta(start, (size_t)(next - start), job, batch->seed, space->delta);
+        next = start + replace_by_shorter_delta(
+                           start, (size_t)(next - start), chunk, (Bytes){base, (size_t)job->base.len}, job->delta_type,
+                           batch->seed, space->delta
+                       );
     return (size_t)(next - output);
 }
 

@@ -211,12 +211,10 @@ static PyObject *call_intersect_flags(PyObject *module, PyObject *arguments) {
 
 /* The kernels that every byte of a model passes through. `run_calls` runs many of them at once. */
 typedef enum {
-    ENCODE_DELTA, DECODE_DELTA, QUANTIZE_UPDATE, APPLY_CODES, ENCODE_FLAGS, APPLY_FLAGS, MERGE_DELTAS, MERGE_CODES,
-    KERNEL_COUNT
+    ENCODE_DELTA, DECODE_DELTA, QUANTIZE_UPDATE, APPLY_CODES, ENCODE_FLAGS, APPLY_FLAGS, KERNEL_COUNT
 } Kernel;
 static const char *const KERNEL_NAMES[] = {
     "encode_delta", "decode_delta", "quantize_update", "apply_codes", "encode_flags", "apply_flags",
-    "merge_deltas", "merge_codes",
 };
 
 /* `input` is an encoder's chunk or a decoder's encoding. `exact` is a decoder's exact part, or the chunk to correct.
@@ -224,33 +222,27 @@ static const char *const KERNEL_NAMES[] = {
 typedef struct {
     Kernel kernel;
     Py_buffer input, base, exact, flags;
-    InputList inputs, flag_inputs;
     RunTable table;
     int type;
-    double limit, divisor;
+    double limit;
     unsigned long long seed;
     PyObject *output;
-    size_t size, flags_size;
+    size_t size;
     double squared_distance;
-    int is_valid, has_flags;
+    int is_valid;
 } Call;
 
 /* The bytes that a call needs only while it runs. The calls of a batch share them, so that they stay in the cache. */
 static size_t get_work_size(const Call *call) {
     size_t size = (size_t)call->base.len;
     if (call->kernel == ENCODE_DELTA) return get_delta_capacity(size);
-    if (call->kernel == MERGE_DELTAS)
-        return size / get_width(call->type) * sizeof(double) + size + get_delta_capacity(size);
-    size_t flags_size = call->kernel == APPLY_FLAGS || call->kernel == MERGE_CODES || call->flags.obj
-                            ? get_flags_capacity(call->table.quantization)
-                            : 0;
-    return flags_size + (call->kernel == MERGE_CODES ? call->table.element_count * sizeof(double) + size : 0);
+    return call->kernel == APPLY_FLAGS || call->flags.obj ? get_flags_capacity(call->table.quantization) : 0;
 }
 
 /* Parses a (kernel name, arguments) pair. Returns the allocated output, or NULL after an error. */
 static PyObject *prepare_call(Call *call, PyObject *pair) {
     const char *name;
-    PyObject *arguments, *inputs, *flag_inputs;
+    PyObject *arguments;
     Py_buffer *input = &call->input, *base = &call->base;
     RunTable *table = &call->table;
     if (!PyArg_ParseTuple(pair, "sO!", &name, &PyTuple_Type, &arguments)) return NULL;
@@ -282,60 +274,9 @@ static PyObject *prepare_call(Call *call, PyObject *pair) {
     case APPLY_FLAGS:
         if (!PyArg_ParseTuple(arguments, "O&y*y*y*", parse_runs, table, input, base, &call->exact)) return NULL;
         return allocate_result(call->exact.len == base->len && table->end_offset <= (size_t)base->len, base->len);
-    case MERGE_DELTAS:
-        if (!PyArg_ParseTuple(arguments, "O!dy*i", &PyTuple_Type, &inputs, &call->divisor, base, &call->type) ||
-            !parse_inputs(&call->inputs, inputs))
-            return NULL;
-        return allocate_result(is_array_valid(base, call->type) && call->type >= F32 && call->type <= F16, base->len);
-    case MERGE_CODES:
-        if (!PyArg_ParseTuple(
-                arguments, "O&O!O!ddy*y*K", parse_runs, table, &PyTuple_Type, &inputs, &PyTuple_Type, &flag_inputs,
-                &call->divisor, &call->limit, base, &call->exact, &call->seed
-            ) ||
-            !parse_inputs(&call->inputs, inputs) || !parse_inputs(&call->flag_inputs, flag_inputs))
-            return NULL;
-        return allocate_result(
-            table->end_offset <= (size_t)base->len && table->byte_count + call->exact.len == (size_t)base->len,
-            base->len + get_quantized_capacity(table->quantization) + get_flags_capacity(table->quantization)
-        );
     default:
         return PyErr_Format(PyExc_ValueError, "there is no kernel named %s", name);
     }
-}
-
-/* Writes the delta of the mean, or the mean itself if that is no longer. */
-static int merge_deltas(Call *call, uint8_t *work_space) {
-    Bytes base = get_bytes(&call->base);
-    Input sums = {{work_space, base.size / get_width(call->type) * sizeof(double)}};
-    uint8_t *output = get_output(call->output), *merged = work_space + sums.encoded.size;
-    if (!sum_deltas((double *)work_space, call->inputs.inputs, call->inputs.count, base, call->type)) return 0;
-    round_means(merged, &sums, 1, call->divisor, base, call->type);
-    call->size = encode_delta(merged + base.size, merged, base, call->type, &call->squared_distance);
-    if (call->size) memcpy(output, merged + base.size, call->size);
-    else memcpy(output, merged, call->size = base.size);
-    return 1;
-}
-
-/* Writes the merged chunk, its codes, and its flags if they correct an element. */
-static int merge_codes(Call *call, uint8_t *work_space) {
-    Quantization runs = call->table.quantization;
-    Bytes base = get_bytes(&call->base);
-    InputList inputs = call->inputs, flag_inputs = call->flag_inputs;
-    Input sums = {{work_space, call->table.element_count * sizeof(double)}};
-    uint8_t *chunk = get_output(call->output), *codes = chunk + base.size, *uncorrected = work_space + sums.encoded.size;
-    if (!sum_codes((double *)work_space, runs, inputs.inputs, inputs.count, base.data)) return 0;
-    if (!average_sums(work_space, &sums, 1, call->table.element_count, call->divisor, call->limit)) return 0;
-    call->size = quantize(codes, runs, work_space, 1, base.data, 0, call->seed, &call->squared_distance);
-    fill_gaps(chunk, base.size, runs, call->exact.buf);
-    uint8_t *flags = codes + call->size;
-    if (!apply_codes(chunk, runs, (Bytes){codes, call->size}, base.data) ||
-        !intersect_flags(flags, &call->flags_size, &call->has_flags, runs, flag_inputs.inputs, flag_inputs.count, base.data))
-        return 0;
-    if (!call->has_flags) return 1;
-    memcpy(uncorrected, chunk, base.size);
-    int is_valid = apply_flags(chunk, uncorrected + base.size, runs, (Bytes){flags, call->flags_size}, base.data);
-    call->has_flags = memcmp(chunk, uncorrected, base.size) != 0;
-    return is_valid;
 }
 
 static void run_call(Call *call, uint8_t *work_space) {
@@ -355,10 +296,6 @@ static void run_call(Call *call, uint8_t *work_space) {
     } else if (call->kernel == APPLY_FLAGS) {
         memcpy(output, call->exact.buf, base.size);
         call->is_valid = apply_flags(output, work_space, quantization, input, base.data);
-    } else if (call->kernel == MERGE_DELTAS) {
-        call->is_valid = merge_deltas(call, work_space);
-    } else if (call->kernel == MERGE_CODES) {
-        call->is_valid = merge_codes(call, work_space);
     } else {
         fill_gaps(output, base.size, quantization, call->exact.buf);
         call->is_valid = apply_codes(output, quantization, input, base.data) &&
@@ -372,15 +309,7 @@ static PyObject *take_result(Call *call) {
     call->output = NULL;
     if (call->kernel == ENCODE_DELTA || call->kernel == QUANTIZE_UPDATE)
         return finish_encoding(output, call->size, call->squared_distance);
-    if (call->kernel == MERGE_CODES && call->is_valid) {
-        const uint8_t *codes = get_output(output) + call->base.len, *flags = call->has_flags ? codes + call->size : NULL;
-        PyObject *parts = Py_BuildValue("y#y#", codes, (Py_ssize_t)call->size, flags, (Py_ssize_t)call->flags_size);
-        if (parts && _PyBytes_Resize(&output, call->base.len) == 0) return Py_BuildValue("NN", output, parts);
-        Py_XDECREF(parts), Py_XDECREF(output);
-        return NULL;
-    }
-    int is_resized = call->kernel == ENCODE_FLAGS || call->kernel == MERGE_DELTAS;
-    if (is_resized && call->is_valid && _PyBytes_Resize(&output, (Py_ssize_t)call->size) < 0) return NULL;
+    if (call->kernel == ENCODE_FLAGS && call->is_valid && _PyBytes_Resize(&output, (Py_ssize_t)call->size) < 0) return NULL;
     return finish_decoding(output, call->is_valid);
 }
 
@@ -413,7 +342,7 @@ static PyObject *call_run_calls(PyObject *module, PyObject *arguments) {
     for (Call *call = calls; call < calls + count; call++) {
         Py_XDECREF(call->output);
         PyBuffer_Release(&call->input), PyBuffer_Release(&call->base), PyBuffer_Release(&call->exact);
-        PyBuffer_Release(&call->flags), release_inputs(&call->inputs), release_inputs(&call->flag_inputs);
+        PyBuffer_Release(&call->flags);
     }
     PyMem_Free(calls);
     return results;
@@ -433,12 +362,14 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, 
 
 extern PyMethodDef decoding_methods[];
 extern PyMethodDef encoding_methods[];
+extern PyMethodDef merging_methods[];
 extern PyMethodDef ring_methods[];
 
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddFunctions(module, decoding_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, encoding_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, merging_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, ring_methods) < 0) Py_CLEAR(module);
     return module;
 }

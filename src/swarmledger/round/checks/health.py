@@ -90,6 +90,10 @@ class KernelHealth:
     def get_encoding_test(self) -> self_test.EncodingTest:
         return self_test.get_encoding_test(self._get_settings().merged_encoding)
 
+    def get_merge_test(self) -> self_test.MergeTest | None:
+        settings = self._get_settings()
+        return self_test.get_merge_test(settings.merged_encoding, settings.merge)
+
     def verify_study_kernels(self, *, code_bits: int, is_merge_tested: bool) -> None:
         """Raise MismatchError unless a stage's cases of the self-test pass. A single failure is only a mismatch."""
         settings = self._get_settings()

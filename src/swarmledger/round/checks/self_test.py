@@ -13,12 +13,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge import native
-from swarmledger.merge.codecs import Codec, MergeInput, batch_encoder, create_codec
+from swarmledger.merge.codecs import Codec, MergeInput, batch_encoder, batch_merger, create_codec
 from swarmledger.merge.codecs.batch_encoder import EncodedBatch, EncodingBatch
+from swarmledger.merge.codecs.batch_merger import MergeBatch, MergedBatch
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk, hash_chunks
 from swarmledger.merge.ring.codec import RingCodec
@@ -76,6 +78,47 @@ def get_encoding_test(encoding: str) -> EncodingTest:
         for update, count, codec in zip(updates, _SAMPLE_COUNTS, _create_update_codecs(case), strict=True)
     ]
     return EncodingTest(batches, case.expected_digests[0])
+
+
+class MergeTest(NamedTuple):
+    """The merges of plain cases, which an owner computes in the same native call as its own chunks."""
+
+    batches: list[MergeBatch]
+    expected_digests: list[list[tuple[bytes, bytes] | None]]
+
+    def has_passed(self, results: Iterable[MergedBatch]) -> bool:
+        return [result.list_digests() for result in results] == self.expected_digests
+
+
+_merge_tests: dict[tuple[str, str], MergeTest] = {}
+
+
+def get_merge_test(encoding: str, rule_name: str) -> MergeTest | None:
+    """Return None while the kernels cannot build the test, because its answers differ from the known ones.
+
+    The case of `lossless` has the kernels of the exact parts.
+    """
+    if (test := _merge_tests.get((encoding, rule_name))) is not None:
+        return test
+    layout, (bases, *_) = _create_models()
+    test, total_count = MergeTest([], []), sum(_SAMPLE_COUNTS)
+    for case in (case for case in _CASES if case.encoding in (encoding, "lossless") and case.rule_name == rule_name):
+        codec = _create_update_codecs(case)[0]
+        parameters = codec.get_merge_parameters([(count, 1) for count in _SAMPLE_COUNTS], total_count)
+        assert parameters is not None
+        try:
+            inputs = _list_merge_inputs(_encode_plain_updates(case))
+            merged = _merge_inputs(codec, inputs)
+        except SwarmLedgerError:
+            return None
+        if _compute_digest([chunk for _, chunk in merged]) != case.expected_digests[1]:
+            return None
+        buffers = [item.data for update in zip(*inputs.values(), strict=True) for item in update]
+        test.batches.append(batch_merger.create_batch(layout, parameters, buffers, bases)._replace(with_digests=True))
+        (result,) = batch_merger.merge_batches(test.batches[-1])
+        pairs = zip(result.chunks, merged, strict=True)
+        test.expected_digests.append([item and (hash_chunk(chunk), hash_chunk(data)) for item, (data, chunk) in pairs])
+    return _merge_tests.setdefault((encoding, rule_name), test)
 
 
 def run_self_test(
@@ -151,24 +194,34 @@ def _create_update_codecs(case: _Case) -> list[Codec]:
     return [create_codec(layout, case.encoding, case.rule_name, _CLIP_DISTANCE, b"seed", width) for width in widths]
 
 
-def _merge_plain_updates(case: _Case) -> _Stages:
+def _encode_plain_updates(case: _Case) -> list[dict[int, tuple[Buffer, float]]]:
     bases, *updates = _create_models()[1]
-    codec, *_ = codecs = _create_update_codecs(case)
-    encoded = {
-        count: update_codec.encode_chunks(update, bases, count, str(count))
-        for update, count, update_codec in zip(updates, _SAMPLE_COUNTS, codecs, strict=True)
-    }
-    results = [update[index] for update in encoded.values() for index in bases]
-    yield [*(data for data, _ in results), _encode_distance(sum(square for _, square in results))]
-    inputs = {index: [MergeInput(item[index][0], count, 1) for count, item in encoded.items()] for index in bases}
-    total_count = sum(_SAMPLE_COUNTS)
+    triples = zip(updates, _SAMPLE_COUNTS, _create_update_codecs(case), strict=True)
+    return [codec.encode_chunks(update, bases, count, str(count)) for update, count, codec in triples]
+
+
+def _list_merge_inputs(encoded: list[dict[int, tuple[Buffer, float]]]) -> dict[int, list[MergeInput]]:
+    pairs = list(zip(encoded, _SAMPLE_COUNTS, strict=True))
+    return {index: [MergeInput(update[index][0], count, 1) for update, count in pairs] for index in encoded[0]}
+
+
+def _merge_inputs(codec: Codec, inputs: dict[int, list[MergeInput]]) -> list[tuple[Buffer, Buffer]]:
+    """Return each encoded and decoded chunk. The second is empty if the separate operations give another result."""
+    (layout, (bases, *_)), total_count = _create_models(), sum(_SAMPLE_COUNTS)
     chunks = []
-    for index, (data, chunk) in codec.merge_chunks(inputs, bases, total_count).items():
+    for index, (data, chunk) in batch_merger.merge_chunks(layout, codec, inputs, bases, total_count).items():
         sums = codec.sum_inputs(index, inputs[index], bases[index])
         # A study with one group merges in one operation, and any other in two.
         is_equal = data == codec.combine_sums(index, [sums], total_count, bases[index])
-        chunks.append(chunk if is_equal and chunk == codec.decode_merged(index, data, bases[index]) else b"")
-    yield chunks
+        chunks.append((data, chunk if is_equal and chunk == codec.decode_merged(index, data, bases[index]) else b""))
+    return chunks
+
+
+def _merge_plain_updates(case: _Case) -> _Stages:
+    encoded = _encode_plain_updates(case)
+    results = [result for update in encoded for result in update.values()]
+    yield [*(data for data, _ in results), _encode_distance(sum(square for _, square in results))]
+    yield [chunk for _, chunk in _merge_inputs(_create_update_codecs(case)[0], _list_merge_inputs(encoded))]
 
 
 def _merge_masked_updates(code_bits: int) -> _Stages:
