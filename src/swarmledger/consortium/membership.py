@@ -43,6 +43,14 @@ def is_automatic_removal(change: Change) -> bool:
     return isinstance(change, RemoveMember) and change.follows_consortium
 
 
+def opens_second_account(study: History, change: Change, automatic_changes: Iterable[Change]) -> bool:
+    """Return whether `change` admits a key without the `site_id` by which `automatic_changes` continue its account."""
+    if study.genesis.origin is None or study.state.settings.privacy is None:
+        return False
+    admissions = (item for item in automatic_changes if isinstance(item, AddMember) and item.site_id)
+    return any(change == AddMember(item.member) for item in admissions)
+
+
 class MembershipPlan:
     """`pending` has the proposals of `study`, which is one of the studies of `proposal`."""
 

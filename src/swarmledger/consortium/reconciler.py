@@ -11,7 +11,12 @@ from typing import NamedTuple
 
 from swarmledger.consortium.admissions import confirm_admission_states, fetch_admission_states
 from swarmledger.consortium.consent import submit_operation
-from swarmledger.consortium.membership import MembershipPlan, is_automatic_removal, list_removed_members
+from swarmledger.consortium.membership import (
+    MembershipPlan,
+    is_automatic_removal,
+    list_removed_members,
+    opens_second_account,
+)
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.approvals import has_capacity
 from swarmledger.ledger.commands.conflicts import is_contradiction
@@ -97,6 +102,7 @@ class MemberReconciler(ConsortiumView):
         return find_site_keys(history, key)
 
     def check_request(self, change: Change) -> None:
+        self.check_approval(change)
         if isinstance(change, RemoveMember) and not change.follows_consortium and (found := self._find_study()):
             plan = MembershipPlan(self._root.history, self._peer.history, self._peer.pending, found[0])
             if successor := plan.find_successor(change.key):
@@ -104,6 +110,16 @@ class MemberReconciler(ConsortiumView):
                     "invalid_proposal",
                     f"the consortium has replaced the key of {change.name!r}, which the study removes by itself; to "
                     f"exclude the site, remove {successor.name!r} once the study has admitted its new key",
+                )
+
+    def check_approval(self, change: Change) -> None:
+        peer = self._peer
+        if isinstance(change, AddMember):
+            if opens_second_account(peer.history, change, self._plan_changes(peer.pending)):
+                raise RequestError(
+                    "invalid_proposal",
+                    f"this admission would open a second privacy account for {change.member.name!r}; the study admits "
+                    "that site by itself once the site and enough members are online with a release after 0.5.0",
                 )
 
     def find_automatic_change(self, key: Key) -> Change | None:

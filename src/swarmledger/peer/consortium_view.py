@@ -35,6 +35,9 @@ class ConsortiumView:
     def check_request(self, change: Change) -> None:
         """Raise RequestError if the automatic approvals would undo an operator's request of `change`."""
 
+    def check_approval(self, change: Change) -> None:
+        """Raise RequestError if no request may add this site's approval of `change`."""
+
     def find_automatic_change(self, key: Key) -> Change | None:
         """Return the removal or replacement of `key` that this peer approves without its operator."""
         return None

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from swarmledger import tuning
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.consortium.membership import opens_second_account
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import apply_change
 from swarmledger.ledger.signing import format_fingerprint
@@ -205,11 +206,13 @@ def check_proposals(view: PeerView) -> Iterator[Alert]:
 
 def check_waiting_proposals(view: PeerView) -> Iterator[Alert]:
     pending = view.pending
+    own_changes = [proposal.change for proposal in pending.select_approved_by(view.key).values()]
     proposal_ids = [
         key
         for key, proposal in pending.proposals.items()
         if key not in pending.approved and view.key not in pending.approvers[key]
         if view.state.can_apply(proposal.change) and not needs_repetition(view.history, proposal)
+        if not opens_second_account(view.history, proposal.change, own_changes)
     ]
     if not proposal_ids or view.key not in view.state.members:
         return
