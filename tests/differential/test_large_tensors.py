@@ -2,13 +2,14 @@
 
 import contextlib
 import copy
+import threading
 
 import pytest
 
 torch = pytest.importorskip("torch")
 
 from swarmledger import Client  # noqa: E402
-from swarmledger.torch import SwarmCallback, disk_copies, host_buffers  # noqa: E402
+from swarmledger.torch import SwarmCallback, disk_copies, host_buffers, state  # noqa: E402
 from swarmledger.torch.state import are_identical, convert_to_array, convert_to_tensor, hash_tensors  # noqa: E402
 from tests.differential.workload import DEVICE  # noqa: E402
 
@@ -30,6 +31,45 @@ def test_copies_comparisons_and_hashes_cover_every_element(monkeypatch, shape):
     assert hash_tensors({"a": tensor}, "a") == hash_tensors({"a": values}, "a")
     values.view(-1)[-1:] += 1
     assert are_identical(tensor, values) == (values.numel() == 0)
+
+
+def test_threads_select_only_the_streams_that_the_script_has_selected(monkeypatch):
+    """It simulates two GPUs. Selecting a stream of the unused GPU 0 would create a context there."""
+    caller, barrier, selected_streams, read_streams = threading.get_ident(), threading.Barrier(2), {}, []
+
+    def get_stream(index):
+        return selected_streams.get((threading.get_ident(), index), (index, "default"))
+
+    def set_stream(stream):
+        selected_streams[threading.get_ident(), stream[0]] = stream
+
+    def iterate_bytes(tensor):
+        barrier.wait(60)
+        read_streams.append(get_stream(1))
+        return []
+
+    functions = {"is_initialized": lambda: True, "device_count": lambda: 2}
+    for name, function in (functions | {"current_stream": get_stream, "set_stream": set_stream}).items():
+        monkeypatch.setattr(torch.cuda, name, function)
+    monkeypatch.setattr(state, "iterate_bytes", iterate_bytes)
+    monkeypatch.setattr(state, "count_usable_cores", lambda: 2)
+    selected_streams[caller, 1] = (1, "script")
+    hash_tensors(dict.fromkeys("ab"), "ab")
+    assert read_streams == list(selected_streams.values()) == [(1, "script")] * 2
+
+
+@pytest.mark.skipif(DEVICE != "cuda", reason="needs CUDA")
+def test_hashes_wait_for_the_stream_of_the_script():
+    names = [str(index) for index in range(16)]
+    expected_digests = hash_tensors({name: torch.ones(2**20) for name in names}, names)
+    with torch.cuda.stream(torch.cuda.Stream()):
+        tensors = {name: torch.zeros(2**20, device=DEVICE) for name in names}
+        # The first allocation of a pinned buffer synchronizes the device.
+        hash_tensors(tensors, names)
+        torch.cuda._sleep(10**9)
+        for tensor in tensors.values():
+            tensor.fill_(1)
+        assert hash_tensors(tensors, names) == expected_digests
 
 
 @pytest.mark.slow

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import torch
 
-from swarmledger.client.threads import count_usable_cores, run_in_threads
+from swarmledger.client.threads import count_usable_cores
 from swarmledger.torch.host_buffers import iterate_bytes
-from swarmledger.torch.state import Tensors, copy_to_cpu, group_aliases
+from swarmledger.torch.state import Tensors, copy_to_cpu, group_aliases, run_on_current_streams
 from swarmledger.torch.termination import defer_signals
 
 logger = logging.getLogger("swarmledger.torch")
@@ -47,12 +47,9 @@ def copy_to_disk(tensors: Tensors, directory: Path | None) -> Tensors:
         values = _write_values([tensors[names[0]] for names in file_groups], directory, total_bytes)
         copies.update({name: value for names, value in zip(file_groups, values, strict=True) for name in names})
 
-    # Other threads do not follow this one's streams.
-    for device in {value.device for value in plain_tensors.values() if value.is_cuda}:
-        torch.cuda.current_stream(device).synchronize()
     try:
         with defer_signals():
-            run_in_threads(write_file, range(file_count), file_count)
+            run_on_current_streams(write_file, range(file_count), file_count)
     except OSError as error:
         logger.info("%d large tensors get no copy on the disk: %s", len(groups), error)
         return {}

@@ -3,8 +3,7 @@
 import cmath
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
-from contextlib import nullcontext
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, TypeGuard, TypeVar
 
 import ml_dtypes
@@ -28,6 +27,7 @@ from swarmledger.torch.host_buffers import (
 from swarmledger.torch.termination import defer_signals
 
 Tensors = dict[str, torch.Tensor]
+Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 _SAMPLE_LENGTH = 64
@@ -99,23 +99,36 @@ def _check_members(module: torch.nn.Module) -> None:
 
 def map_tensors(function: Callable[[str], Result], tensors: Mapping[str, torch.Tensor]) -> dict[str, Result]:
     """Call `function` with each name. Large tensors use the cores that PyTorch's own threads leave idle."""
-    # Each thread has its own current stream, which only CUDA's tensors get from this one.
-    streams = {
-        name: torch.cuda.current_stream(value.device) if value.is_cuda else None
+    sizes = {
+        name: value.nbytes
         for name, value in tensors.items()
         if value.nbytes >= _MIN_THREADED_BYTES and (value.is_cpu or value.is_cuda)
     }
-    results = {name: function(name) for name in tensors if name not in streams}
+    results = {name: function(name) for name in tensors if name not in sizes}
 
     def call_function(name: str) -> None:
-        with nullcontext() if streams[name] is None else torch.cuda.stream(streams[name]):
-            results[name] = function(name)
+        results[name] = function(name)
 
-    if streams:
+    if sizes:
         with defer_signals():
-            names = sorted(streams, key=lambda name: -tensors[name].nbytes)
-            run_in_threads(call_function, names, count_usable_cores() // torch.get_num_threads())
+            names = sorted(sizes, key=lambda name: -sizes[name])
+            run_on_current_streams(call_function, names, count_usable_cores() // torch.get_num_threads())
     return results
+
+
+def run_on_current_streams(function: Callable[[Item], object], items: Iterable[Item], thread_count: int) -> None:
+    """Like `run_in_threads`, but each thread uses the caller's CUDA streams. A new thread has the default ones."""
+    device_count = torch.cuda.device_count() if torch.cuda.is_initialized() else 0
+    streams = [torch.cuda.current_stream(index) for index in range(device_count)]
+
+    def call_function(item: Item) -> None:
+        for index, stream in enumerate(streams):
+            # Setting a stream creates a context on its device. `torch.cuda.stream` would also restore that of GPU 0.
+            if torch.cuda.current_stream(index) != stream:
+                torch.cuda.set_stream(stream)
+        function(item)
+
+    run_in_threads(call_function, items, thread_count)
 
 
 def is_dense_tensor(value: object) -> TypeGuard[torch.Tensor]:
@@ -148,7 +161,7 @@ def hash_tensors(state: Mapping[str, torch.Tensor], names: Collection[str]) -> d
     def hash_tensor(name: str) -> None:
         digests[name] = hash_tensor_bytes(iterate_bytes(state[name]))
 
-    run_in_threads(hash_tensor, names, min(_MAX_HASH_THREAD_COUNT, count_usable_cores()))
+    run_on_current_streams(hash_tensor, names, min(_MAX_HASH_THREAD_COUNT, count_usable_cores()))
     return {name: digests[name] for name in names}
 
 
