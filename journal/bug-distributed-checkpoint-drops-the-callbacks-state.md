@@ -6,8 +6,10 @@
 
 **Cause.** The callback keeps its state in keys of the parameter groups. `torch.distributed.checkpoint` loads exactly the keys that the new optimizer has: it drops the others, and fails if the checkpoint lacks one. Lightning's strategy also calls `on_load_checkpoint` after `on_fit_start`.
 
-**Fix.** `GroupRecords` writes the keys to the state directory at each `state_dict()`, under a fingerprint of the rates and of the first element of each state tensor, and restores them after a load. A step count alone would not identify a checkpoint, because it restarts at a revert. The first version recorded no checkpoint without keys, so one from before a revert could match a later one with equal samples. Each is now recorded, and the earlier revert counts. An optimizer without state has no revert key until its load or first step. The Lightning callback extends the limits in both hooks. Adding the keys to every new optimizer was rejected: earlier checkpoints would no longer load.
+**Fix.** The keys are in the checkpoint, and its metadata lists their paths. Importing `swarmledger.torch` wraps `DefaultLoadPlanner.set_up_planner`, which then requests exactly the saved keys of the callback, and the function that unflattens an optimizer's state. The Lightning callback extends the limits in both hooks.
 
-**Cost.** One small synchronous write per checkpoint, in a process that has imported `torch.distributed.checkpoint`. A site without a writable state directory keeps the former behavior, except that Lightning's rates are right.
+**Replaced attempt.** Each `state_dict()` wrote the keys to a file in the state directory, under a fingerprint of the state. A site that lost the file, or could not write it, kept the bug. Adding the keys to every new optimizer was rejected, because earlier checkpoints would no longer load.
 
-**Test.** `test_restart_in_every_round_changes_no_rate_or_optimizer_state`
+**Cost.** The import takes about 1 s longer, of which the first optimizer's construction paid all but 0.03 s anyway. The unflattening function is private to PyTorch. A load before the import, or with a planner of another base class, still drops the keys.
+
+**Tests.** `test_restart_in_every_round_changes_no_rate_or_optimizer_state`, and `tests/client/test_optimizer_checkpoints.py`, which passed with PyTorch 2.4 and 2.13. Its real checkpoints replace two tests that deleted a key by hand.

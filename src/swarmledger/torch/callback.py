@@ -20,12 +20,11 @@ from swarmledger.client.update import Metrics, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.garbage_collection import defer_collections
-from swarmledger.torch.group_records import GroupRecords
-from swarmledger.torch.local_files import find_state_directory, format_identifier
+from swarmledger.torch.local_files import find_state_directory
 from swarmledger.torch.local_sync import LocalTensorSync
 from swarmledger.torch.metric_schedule import RoundScore
 from swarmledger.torch.model_guard import ModelGuard
-from swarmledger.torch.optimizer_set import OptimizerSet
+from swarmledger.torch.optimizer_set import OptimizerSet, is_dropped_round
 from swarmledger.torch.options import FrameworkHooks, ModelHook
 from swarmledger.torch.pacing import RoundPacer
 from swarmledger.torch.privacy import PrivacyMonitor
@@ -406,10 +405,9 @@ class SwarmCallback:
             scores, restored_names = self._fetch_scores(), set[str]()
             if study:
                 revert_rounds = [number for _, number in study["reverted_ranges"] if number <= plan.model_round]
-                self._optimizers.revert_round = max(revert_rounds, default=0)
+                self._optimizers.study, self._optimizers.revert_round = study, max(revert_rounds, default=0)
                 if self.model_hash is None:
                     restored_names = self._local_sync.start(study)
-                    self._restore_optimizer_groups(study)
                 self._local_sync.follow_revert(study, self._optimizers.revert_round)
             start_time = time.monotonic()
             # They are views of the committed copy, whose buffer could otherwise not be reused.
@@ -426,7 +424,7 @@ class SwarmCallback:
         self._start_training()
         if study:
             self._follow_history(plan, study)
-        self._optimizers.record_revert()
+        self._optimizers.record_model_round(plan.model_round)
         with self._replica.hold_committed_state():
             self._pacer.load_seconds = (load_time := time.monotonic()) - start_time
             self.base_model_metrics = self._hooks.compute_metrics()
@@ -447,11 +445,6 @@ class SwarmCallback:
         if privacy is not None and not privacy.reserve_next_step():
             self._stop_private_training(privacy)
         self._pacer.begin_training(self._session.seconds_left)
-
-    def _restore_optimizer_groups(self, study: dict[str, Any]) -> None:
-        directory = find_state_directory(self._site_directory)
-        name = f"optimizer-groups-{format_identifier(study['study_id'], study['member_key'])}.json"
-        self._optimizers.restore_groups(GroupRecords(directory and directory / name, self._shards, self._dry_run))
 
     def _start_private_round(self, plan: RoundPlan) -> PrivacyMonitor:
         if self._has_scores:
@@ -475,13 +468,10 @@ class SwarmCallback:
 
     def _follow_history(self, plan: RoundPlan, study: dict[str, Any]) -> None:
         """Discard the script's state of undone rounds: those of a revert, or those that a successor has dropped."""
-        framework, predecessor, self.study_id = self.framework, study["predecessor"], study["study_id"]
+        framework, self.study_id = self.framework, study["study_id"]
         reverted_ranges, is_undone = [range(*rounds) for rounds in study["reverted_ranges"]], plan.follows_revert
-        if framework.resumed_study_id not in (None, self.study_id):
-            is_undone |= predecessor is not None and (
-                framework.resumed_study_id != predecessor["study_id"]
-                or (framework.resumed_round or 0) > predecessor["round"]
-            )
+        if framework.resumed_study_id is not None and framework.resumed_study_id != self.study_id:
+            is_undone |= is_dropped_round(study, framework.resumed_study_id, framework.resumed_round or 0)
             framework.mark_foreign_checkpoints()
             framework.handle_revert(reverted_ranges)
             framework.resumed_study_id, framework.resumed_round = self.study_id, 0
@@ -497,7 +487,7 @@ class SwarmCallback:
         known_round, optimizers = study["last_merged_round"], self._optimizers
         if self.framework.resumed_round is not None:
             known_round = min(known_round, self.framework.resumed_round)
-        return known_round < optimizers.revert_round or self._ranks.run_on_rank_zero(optimizers.has_state_before_revert)
+        return known_round < optimizers.revert_round or self._ranks.run_on_rank_zero(optimizers.has_undone_state)
 
     def _set_attributes(self, plan: RoundPlan) -> None:
         """Call it before any of the script's functions sees the model of `plan`."""

@@ -2,15 +2,16 @@
 
 import logging
 import math
-from collections.abc import Callable, Sequence
+import weakref
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
+from typing import Any
 
 import torch
 from torch.optim import Optimizer
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
-from swarmledger.torch.group_records import GroupRecords
 from swarmledger.torch.optimization import (
     Anchors,
     ProximalTerm,
@@ -20,9 +21,12 @@ from swarmledger.torch.optimization import (
     reset_optimizer_state,
     unwrap_optimizers,
 )
-from swarmledger.torch.parameter_groups import REVERT_KEY
+from swarmledger.torch.parameter_groups import REVERT_KEY, ROUND_KEY
 
 logger = logging.getLogger("swarmledger.torch")
+
+# It outlives a callback, because a script may save its checkpoint after the training.
+_model_rounds = weakref.WeakKeyDictionary[Optimizer, tuple[str, int]]()
 
 
 class OptimizerSet:
@@ -38,14 +42,14 @@ class OptimizerSet:
             raise ValueError("proximal_mu needs the optimizer argument")
         self.revert_round = 0
         """The last revert that the committed model descends from, or 0."""
+        self.study: Mapping[str, Any] = {}
+        """The result of `fetch_site_history`."""
         self.optimizers: list[Optimizer] = []
         self.continuity = ContinuityCheck()
         self._module, self._script_optimizers, self._proximal_mu = module, optimizers, proximal_mu
         self._proximal_term = self._create_proximal_term({})
         self._load_hooks = ExitStack()
-        self._records: GroupRecords | None = None
-        self._untrained_optimizers: list[Optimizer] = []
-        """Those without state at the last `record_revert`."""
+        self._model_round: tuple[str, int] | None = None
 
     def update_optimizers(self) -> list[Optimizer]:
         """Add those that the script has created since, and refuse any that cannot continue from a loaded model."""
@@ -68,17 +72,10 @@ class OptimizerSet:
                     f"{type(optimizer).__name__} keeps different weights for training and for evaluation, and only one "
                     "set can be merged; use an optimizer such as AdamW, with a learning-rate schedule"
                 )
-        for optimizer in self._list_hookable_optimizers():
-            if self._records is not None:
-                self._records.watch_optimizer(optimizer)
+        for optimizer in self._list_hookable_optimizers() if self._model_round else ():
+            if optimizer not in _model_rounds:
+                self._record_model_round(optimizer)
         return self.optimizers
-
-    def restore_groups(self, records: GroupRecords) -> None:
-        """Collective. Complete a checkpoint that the script has loaded, and record those that it saves from now on."""
-        self._records = records
-        self.update_optimizers()
-        for optimizer in self._list_hookable_optimizers():
-            records.restore_groups(optimizer)
 
     def check_step(self) -> None:
         # The script may have created its optimizer after `on_train_begin`.
@@ -90,7 +87,7 @@ class OptimizerSet:
         anchors, self._script_optimizers = self._proximal_term.anchors, optimizers
         self.release()
         self.update_optimizers()
-        self.record_revert()
+        self._mark_optimizers()
         self._proximal_term = self._create_proximal_term(anchors)
 
     def set_proximal_anchors(self, get_anchors: Callable[[], Anchors]) -> None:
@@ -99,25 +96,20 @@ class OptimizerSet:
     def reset_state(self) -> None:
         reset_optimizer_state(self.update_optimizers())
 
-    def record_revert(self) -> None:
-        for optimizer in self.update_optimizers() if self.revert_round else ():
-            self._mark_groups(optimizer)
-        self._untrained_optimizers = [item for item in self._list_hookable_optimizers() if not _has_trained_state(item)]
+    def record_model_round(self, round_number: int) -> None:
+        """Call once the state contains no undone round. Each `state_dict` then names this round and the last revert."""
+        self._model_round = self.study["study_id"], round_number
+        if self.revert_round:
+            self.update_optimizers()
+        self._mark_optimizers()
 
-    def has_state_before_revert(self) -> bool:
-        return self.revert_round > 0 and any(map(self._is_outdated, unwrap_optimizers(self.optimizers)))
+    def has_undone_state(self) -> bool:
+        return any(map(self._is_outdated, unwrap_optimizers(self.optimizers)))
 
     def watch_checkpoints(self) -> None:
-        """Until `stop_watching_checkpoints`, reset an optimizer that loads state from before the revert."""
+        """Until `stop_watching_checkpoints`, reset an optimizer that loads the state of undone rounds."""
         for optimizer in self._list_hookable_optimizers():
-            # It precedes the schedule's hook, which needs the restored keys.
-            hook = optimizer.register_load_state_dict_post_hook(self._check_checkpoint, prepend=True)
-            self._load_hooks.callback(hook.remove)
-        for optimizer in self._untrained_optimizers if self.revert_round else ():
-            # A distributed checkpoint from before the revert would not load into groups with this key.
-            for group in optimizer.param_groups:
-                group.pop(REVERT_KEY, None)
-            self._load_hooks.callback(self._mark_groups, optimizer)
+            self._load_hooks.callback(optimizer.register_load_state_dict_post_hook(self._check_checkpoint).remove)
 
     def stop_watching_checkpoints(self) -> None:
         self._load_hooks.close()
@@ -136,26 +128,50 @@ class OptimizerSet:
         return ProximalTerm(optimizers, self._proximal_mu, anchors)
 
     def _check_checkpoint(self, optimizer: Optimizer) -> None:
-        assert self._records is not None
-        self._records.restore_groups(optimizer)
-        if not self.revert_round:
-            return
         if self._is_outdated(optimizer):
-            logger.warning(
-                "the optimizer's checkpoint precedes the revert of round %d; reset its state", self.revert_round
-            )
+            logger.warning("the optimizer's checkpoint may contain rounds that the study has undone; reset its state")
             reset_optimizer_state([optimizer])
-        self._mark_groups(optimizer)
+        self._mark_optimizers([optimizer])
 
-    def _mark_groups(self, optimizer: Optimizer) -> None:
-        for group in getattr(optimizer, "param_groups", []):
-            group[REVERT_KEY] = self.revert_round
+    def _mark_optimizers(self, optimizers: Sequence[Optimizer] = ()) -> None:
+        for optimizer in optimizers or self.optimizers:
+            for group in getattr(optimizer, "param_groups", []):
+                group.pop(ROUND_KEY, None)
+                if self.revert_round:
+                    group[REVERT_KEY] = self.revert_round
+                else:
+                    # A predecessor's revert is none of this study.
+                    group.pop(REVERT_KEY, None)
+        for optimizer in optimizers or self._list_hookable_optimizers():
+            self._record_model_round(optimizer)
+
+    def _record_model_round(self, optimizer: Optimizer) -> None:
+        if self._model_round is not None:
+            if optimizer not in _model_rounds:
+                optimizer.register_state_dict_post_hook(_add_model_round)
+            _model_rounds[optimizer] = self._model_round
 
     def _is_outdated(self, optimizer: Optimizer) -> bool:
-        """Return whether it has state that is not known to follow the revert."""
-        return _has_trained_state(optimizer) and all(
-            group.get(REVERT_KEY, 0) < self.revert_round for group in optimizer.param_groups
-        )
+        """Return whether it has state of a round that a successor has dropped, or not known to follow the revert."""
+        groups = getattr(optimizer, "param_groups", [])
+        model_round = next((group[ROUND_KEY] for group in groups if ROUND_KEY in group), _model_rounds.get(optimizer))
+        if model_round is not None and model_round[0] != self.study["study_id"]:
+            is_undone = self.revert_round > 0 or is_dropped_round(self.study, *model_round)
+        else:
+            is_undone = self.revert_round > 0 and all(group.get(REVERT_KEY, 0) < self.revert_round for group in groups)
+        return is_undone and _has_trained_state(optimizer)
+
+
+def is_dropped_round(study: Mapping[str, Any], study_id: str, round_number: int) -> bool:
+    """Return whether `study` is a successor whose initial model is not known to contain that round of another study."""
+    predecessor = study["predecessor"]
+    return predecessor is not None and (study_id != predecessor["study_id"] or round_number > predecessor["round"])
+
+
+def _add_model_round(optimizer: Optimizer, state_dict: dict[str, Any]) -> None:
+    """A group has the key itself only between a load and the callback's check."""
+    for group in state_dict.get("param_groups", ()) if optimizer in _model_rounds else ():
+        group.setdefault(ROUND_KEY, _model_rounds[optimizer])
 
 
 def _has_trained_state(optimizer: Optimizer) -> bool:
