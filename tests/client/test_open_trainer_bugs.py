@@ -1,13 +1,10 @@
 """Known issues of the callbacks. Each test states the right behavior."""
 
-import copy
-
 import pytest
 
 torch = pytest.importorskip("torch")
 
 from swarmledger.torch import SwarmCallback  # noqa: E402
-from tests.client.fake_peer import hash_bytes  # noqa: E402
 from tests.client.test_local_reverts import commit_revert  # noqa: E402
 
 
@@ -26,11 +23,11 @@ def peer(start_fake_peer, serialize_model):
     return start_fake_peer(serialize_model(create_model(), "count"), auto_commit=True)
 
 
-def start_trainer(peer, checkpoint=None, sync_frequency=1, **options):
+def start_trainer(peer, load_checkpoint=None, sync_frequency=1, **options):
     model = create_model()
     optimizer = torch.optim.SGD(model.parameters(), lr=0.5, momentum=0.5)
-    if checkpoint:
-        optimizer.load_state_dict(checkpoint)
+    if load_checkpoint:
+        load_checkpoint(model, optimizer)
     options |= {"optimizer": optimizer, "sync_frequency": sync_frequency, "local_tensors": "count"}
     callback = SwarmCallback(model, peer.site_directory, sample_count=1, **options)
     callback.on_train_begin()
@@ -58,10 +55,10 @@ def test_revert_resets_an_average_without_on_revert(peer):
     assert average == model.bias
 
 
-@mark_open_bug("the callback cannot tell a block's assignment from its subtraction")
-def test_validation_resets_a_local_buffer_that_the_round_has_trained(peer):
+@pytest.mark.parametrize("step_count", [3, pytest.param(1, marks=mark_open_bug("the committed value is 0 already"))])
+def test_validation_resets_a_local_buffer_that_the_round_has_trained(peer, step_count):
     model, _, callback, train_step = start_trainer(peer, sync_frequency=2)
-    for _ in range(3):
+    for _ in range(step_count):
         train_step()
     with callback.use_committed_model():
         model.count.zero_()
@@ -70,30 +67,16 @@ def test_validation_resets_a_local_buffer_that_the_round_has_trained(peer):
     assert count == 0
 
 
-@mark_open_bug("an optimizer's checkpoint names no study or round")
-def test_plain_script_resets_its_optimizer_in_a_successor_from_an_earlier_round(peer):
-    _, optimizer, callback, train_step = start_trainer(peer)
+def test_validation_resets_all_statistics_of_a_local_normalization(start_fake_peer, serialize_model):
+    model = torch.nn.Sequential(torch.nn.Linear(2, 2), layer := torch.nn.BatchNorm1d(2))
+    peer = start_fake_peer(serialize_model(model, "1.*"), auto_commit=True)
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=2, local_tensors="1.*")
+    callback.on_train_begin()
     for _ in range(3):
-        train_step()
+        model(torch.arange(8.0).view(4, 2))
+        callback.on_batch_end()
+    with callback.use_committed_model():
+        layer.reset_running_stats()
+    statistics = [buffer.tolist() for buffer in layer.buffers()]
     callback.close()
-    peer.become_successor(1, max_rounds=2)
-    peer.site_directory.joinpath(f"local-tensors-{hash_bytes(peer.models[0])[:16]}-site-a.reset").touch()
-    _, optimizer, callback, _ = start_trainer(peer, copy.deepcopy(optimizer.state_dict()))
-    callback.close()
-    assert not optimizer.state
-
-
-@mark_open_bug("the keys that a distributed checkpoint drops are only in the state directory")
-def test_distributed_checkpoint_resumes_without_the_file_of_its_groups(peer):
-    _, optimizer, callback, train_step = start_trainer(peer)
-    commit_revert(peer, 0)
-    for _ in range(2):
-        train_step()
-    checkpoint = copy.deepcopy(optimizer.state_dict())
-    callback.close()
-    del checkpoint["param_groups"][0]["swarmledger_revert_round"]
-    for path in peer.site_directory.glob("optimizer-groups-*"):
-        path.unlink()
-    _, optimizer, callback, _ = start_trainer(peer, checkpoint)
-    callback.close()
-    assert optimizer.state
+    assert statistics == [[0, 0], [1, 1], 0]

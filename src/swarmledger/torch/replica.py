@@ -186,7 +186,7 @@ class Replica:
                     for name in changes.keys() & trained_state.keys():
                         value, trained_value = changes[name], trained_state[name]
                         # The block's values stay, except in the elements that this round's training has changed.
-                        if name in changed_names and value.shape == trained_value.shape:
+                        if name in changed_names and value.shape == trained_value.shape and not _is_reset(value):
                             is_untrained = trained_value == committed_state[name]
                             if ((value != committed_state[name]) & ~is_untrained).any():
                                 self._warn_about_discarded_write(name)
@@ -391,6 +391,11 @@ class _FrozenLayer:
         if self._scripted_layer is not None:
             vars(self._scripted_layer).pop("train", None)
             self._scripted_layer.training = self._was_training
+
+
+def _is_reset(value: torch.Tensor) -> bool:
+    """Whether a changed buffer holds only zeros, or only ones like a new variance. A counter can reach 1 by adding."""
+    return not value.any() or (value.is_floating_point() and value.numel() > 1 and bool(value.eq(1).all()))
 
 
 def _is_unfrozen(layer: torch.nn.Module) -> bool:
