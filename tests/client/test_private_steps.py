@@ -325,22 +325,44 @@ class Scale(nn.Module):
         self.factor = nn.Parameter(torch.ones(4))
 
     def forward(self, inputs):
-        return inputs * self.factor
+        self.square = self.factor * self.factor
+        return inputs * self.square + self.factor
 
 
-MISSED_USE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a layer may use it repeatedly")
-
-
-@pytest.mark.parametrize("scale", [1e6, pytest.param(1e-3, marks=MISSED_USE)])
-def test_ghost_clipping_refuses_a_second_use_of_a_custom_layers_parameter(create_cluster, scale):
+@pytest.mark.parametrize("scale", [1e6, 1e-3, None])
+def test_ghost_clipping_refuses_only_an_external_use_of_a_custom_layers_parameter(create_cluster, scale):
     (model := create_model())[1] = Scale()
+    # A frozen parameter must not make the root count as a layer.
+    model.unused = nn.Parameter(torch.zeros(1), requires_grad=False)
     weights = {name: value.numpy() for name, value in model.state_dict().items()}
     trainer = Trainer(model, **GHOST)
+    if scale is not None:
+        model.forward = lambda inputs: nn.Sequential.forward(model, inputs) + scale * inputs[:, :2] * model[1].factor[0]
     trainer.begin_training(create_cluster(1, **list_settings(8) | {"weights": weights})[0].path)
-    inputs, targets = next(iter(trainer.loader))
-    (trainer.criteria[0](trainer.model(inputs), targets) + scale * inputs.abs() @ model[1].factor).backward()
-    with contextlib.closing(trainer.callback), pytest.raises(SwarmLedgerError, match="a sum of gradients with"):
-        trainer.optimizer.step()
+    refusal = pytest.raises(SwarmLedgerError, match=r"'1\.factor' outside the forward pass")
+    with contextlib.closing(trainer.callback), contextlib.nullcontext() if scale is None else refusal:
+        trainer.take_step()
+    assert len(trainer.engine.accountant.history) == (scale is None)
+
+
+def test_sum_above_the_bound_of_its_rows_is_refused(start_trainer, monkeypatch):
+    monkeypatch.setattr("swarmledger.torch.private_clipping.find_external_use", lambda module, loss: None)
+    with pytest.raises(SwarmLedgerError, match="a sum of gradients with"):
+        use_parameter_outside_its_layer(start_trainer(**GHOST))
+
+
+@pytest.mark.parametrize("position", ["before", "after", "intermediate"])
+def test_use_of_a_parameter_that_bypasses_its_layers_output_is_found(position):
+    from swarmledger.torch.layer_calls import find_external_use, record_layer_calls
+
+    model = nn.Sequential(nn.Linear(4, 4), layer := Scale())
+    layer.activations = model[0].activations = [None]
+    with contextlib.ExitStack() as hooks:
+        record_layer_calls(model, hooks)
+        assert find_external_use(model, layer(model(torch.ones(2, 3, 4))).relu_().sum()) is None
+        outputs = model(torch.ones(4) * (layer.factor if position == "before" else 1))
+    extra_term = {"before": 0, "after": layer.factor, "intermediate": layer.square}[position]
+    assert find_external_use(model, (outputs + extra_term).sum()) == "1.factor"
 
 
 def test_ghost_clipping_refuses_a_parameter_that_was_unfrozen_later(start_trainer):
@@ -520,3 +542,35 @@ def test_mixed_records_and_selected_batches_are_refused(start_trainer, take_step
     trainer = start_trainer(data_loader=create_loader(batch_size=batch_size))
     with pytest.raises(SwarmLedgerError):
         take_step(trainer)
+
+
+def create_monai_data_set(records):
+    return pytest.importorskip("monai.data").Dataset(list(records) * 2)
+
+
+@pytest.mark.parametrize(
+    "repeat_records",
+    [
+        lambda records: records + records,
+        lambda records: torch.utils.data.Subset(records, [*range(400), -1]),
+        lambda records: torch.utils.data.random_split(records, [300, 100])[1] + records,
+        lambda records: list(records) * 2,
+        create_monai_data_set,
+        pytest.param(
+            lambda records: torch.utils.data.TensorDataset(*(item.repeat(2, 1) for item in records.tensors)),
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two records may be equal"),
+        ),
+    ],
+)
+def test_record_that_a_data_set_lists_twice_is_refused(start_trainer, repeat_records):
+    loader = torch.utils.data.DataLoader(repeat_records(create_loader().dataset), batch_size=40)
+    with pytest.raises(SwarmLedgerError, match="are one record"):
+        start_trainer(data_loader=loader).take_step()
+
+
+def test_disjoint_parts_of_data_sets_are_accepted(start_trainer):
+    first, second = torch.utils.data.random_split(create_loader().dataset, [300, 100])
+    dataset = second + first + create_loader().dataset + list(create_loader().dataset)
+    trainer = start_trainer(data_loader=torch.utils.data.DataLoader(dataset, batch_size=40))
+    trainer.take_step()
+    assert len(trainer.engine.accountant.history) == 1

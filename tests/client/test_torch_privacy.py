@@ -139,11 +139,12 @@ def test_step_with_less_noise_than_the_budget_permits_is_discarded(create_cluste
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["flat", "per_layer", "ghost", "ghost_ddp", "ghost_fsdp"])
-def test_all_ranks_stop_at_the_budget(create_cluster, tmp_path, mode):
+@pytest.mark.parametrize("arguments", [[], ["split"]], ids=str)
+def test_all_ranks_stop_at_the_budget(create_cluster, tmp_path, mode, arguments):
     cluster = create_cluster(1, **list_settings(1.36))
     command = [sys.executable, "-m", "tests.client.private_ddp_trainer", cluster[0].path, tmp_path / "rendezvous"]
     options = {"cwd": Path(__file__).parents[2], "env": os.environ | {"GLOO_SOCKET_IFNAME": "lo"}}
-    processes = [subprocess.Popen([*command, rank, mode], **options) for rank in "01"]
+    processes = [subprocess.Popen([*command, rank, mode, *arguments], **options) for rank in "01"]
     try:
         assert [process.wait(120) for process in processes] == [0, 0]
     finally:

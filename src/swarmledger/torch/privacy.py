@@ -7,6 +7,7 @@ checkpoint of the optimizer or of local tensors depends on a step that was not s
 """
 
 import gc
+import secrets
 import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -50,7 +51,7 @@ class PrivacyMonitor:
         for monitor in [item for item in _monitors if item._module is module]:
             monitor.release()
         optimizer = _find_private_optimizer(module, optimizers)
-        self._samples = SampleRegistry(optimizer)
+        self._samples = SampleRegistry(optimizer, ranks.run_on_rank_zero(lambda: secrets.token_bytes(32)))
         self._start_verifier(optimizer)
         _monitors.add(self)
 

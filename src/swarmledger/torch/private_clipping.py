@@ -10,7 +10,6 @@ Two classes fail that check. `DistributedPerLayerOptimizer` clips and adds noise
 import functools
 import importlib
 import math
-from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -21,6 +20,7 @@ import torch
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.text import format_list
 from swarmledger.torch.dtensors import get_class_names, get_local_tensor
+from swarmledger.torch.layer_calls import find_external_use, record_layer_calls
 from swarmledger.torch.overrides import override_attribute
 from swarmledger.torch.tensor_access import sum_bytes
 
@@ -103,12 +103,13 @@ class _GhostPass(NamedTuple):
 class ClippingMeter:
     """Observes `optimizer` until `hooks` is closed."""
 
-    def __init__(self, optimizer: Any, hooks: ExitStack) -> None:
+    def __init__(self, module: torch.nn.Module, optimizer: Any, hooks: ExitStack) -> None:
         self._optimizer, self._sum = optimizer, ClippedSum()
         self._ghost_pass: _GhostPass | None = None
         method: Callable[[Callable[[], None]], None]
         if "DPOptimizerFastGradientClipping" in get_class_names(optimizer):
             _patch_ghost_loss()
+            record_layer_calls(module, hooks)
             _ghost_meters[optimizer] = self
             hooks.callback(_ghost_meters.pop, optimizer)
             name, method = "accumulate", self._accumulate_ghost_gradients
@@ -165,6 +166,8 @@ class ClippingMeter:
             )
         module, loss_shape, _, reused_name = ghost_pass
         check_opacus_class(module)
+        if not set(self._optimizer.params) <= set(module.trainable_parameters):
+            raise create_refusal("a parameter that was frozen in make_private, because ghost clipping omits its norm")
         if reused_name is not None:
             raise create_refusal(
                 f"a loss that uses {reused_name!r} outside the forward pass of its layer, as a tied head or a penalty "
@@ -175,8 +178,6 @@ class ClippingMeter:
                 f"a per-sample loss of shape {tuple(loss_shape)}, across which ghost clipping would broadcast its "
                 f"factors of shape {tuple(norm_shape)}; make the criterion return one value per record"
             )
-        if not set(self._optimizer.params) <= set(module.trainable_parameters):
-            raise create_refusal("a parameter that was frozen in make_private, because ghost clipping omits its norm")
         accumulate_gradients()
         self._sum.add_rows(norm_shape[0], float(module.max_grad_norm))
 
@@ -192,40 +193,10 @@ def _patch_ghost_loss() -> None:
 
     def run_recorded_backward(loss: Any) -> None:
         meter = _ghost_meters.get(loss.optimizer)
-        reused_name = None if meter is None else _find_reused_parameter(loss.module, loss.loss_per_sample)
+        reused_name = None if meter is None else find_external_use(loss.module._module, loss.loss_per_sample)
         run_backward(loss)
         if meter is not None:
             checksums = meter._compute_gradient_checksums()
             meter._ghost_pass = _GhostPass(loss.module, loss.loss_per_sample.shape, checksums, reused_name)
 
     loss_class.backward = run_recorded_backward
-
-
-def _find_reused_parameter(opacus_module: Any, loss: torch.Tensor) -> str | None:
-    """Return the name of a parameter that `loss` uses more often than Opacus has recorded a call of its layer.
-
-    It covers PyTorch's own layers, which use each parameter once. Call it before the backward pass.
-    """
-    module, call_counts = opacus_module._module, Counter[torch.Tensor]()
-    for layer in module.modules():
-        if type(layer) in opacus_module.GRAD_SAMPLERS and type(layer).__module__.startswith("torch.nn."):
-            call_counts.update(list(layer.parameters()) * len(getattr(layer, "activations", ())))
-    use_counts = _count_leaf_uses(loss)
-    return next((name for name, item in module.named_parameters() if 0 < call_counts[item] < use_counts[item]), None)
-
-
-def _count_leaf_uses(loss: torch.Tensor) -> Counter[torch.Tensor]:
-    """Count the edges of the autograd graph to each leaf tensor."""
-    use_counts, visited_nodes = Counter[torch.Tensor](), set()
-    nodes: list[Any] = [loss.grad_fn]
-    while nodes:
-        node = nodes.pop()
-        # Autocast shares one cast of a weight among its uses.
-        while node is not None and node.name() == "ToCopyBackward0":
-            node = node.next_functions[0][0]
-        if hasattr(node, "variable"):
-            use_counts[node.variable] += 1
-        elif node is not None and node not in visited_nodes:
-            visited_nodes.add(node)
-            nodes += (child for child, _ in node.next_functions)
-    return use_counts

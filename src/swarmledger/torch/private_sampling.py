@@ -12,7 +12,7 @@ import sys
 import threading
 import weakref
 from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import torch
@@ -21,7 +21,9 @@ from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.optimization import find_instances
-from swarmledger.torch.secure_random import draw_uniform
+from swarmledger.torch.private_clipping import create_refusal
+from swarmledger.torch.private_records import find_repeated_record
+from swarmledger.torch.secure_random import draw_uniform, expand_uniform
 
 _SAMPLER_NAMES = frozenset({"UniformWithReplacementSampler", "DistributedUniformWithReplacementSampler"})
 
@@ -30,6 +32,8 @@ _lock = threading.Lock()
 _registries: "weakref.WeakSet[SampleRegistry]" = weakref.WeakSet()
 _splitters: "weakref.WeakKeyDictionary[Any, _SampleSplitter]" = weakref.WeakKeyDictionary()
 """By their optimizers."""
+_repeated_indices: "weakref.WeakKeyDictionary[Any, tuple[int, int] | None]" = weakref.WeakKeyDictionary()
+"""By their samplers. Only a sample raises, because the script may have discarded that loader."""
 
 
 class _Sample(NamedTuple):
@@ -39,13 +43,23 @@ class _Sample(NamedTuple):
     """The number of ranks among which the sampler partitions the records."""
 
 
+class _Indices(list[int]):
+    """This rank's part of a sample or of a physical batch. `max_length` is the length of the largest rank's part."""
+
+    def __init__(self, indices: Iterable[int], max_length: int = 0) -> None:
+        super().__init__(indices)
+        self.max_length = max(max_length, len(self))
+
+
 class SampleRegistry:
     """This process's Poisson samples since the construction that no step has used yet.
 
-    Loaders prefetch samples and may discard them, so a step is matched with a sample by its size.
+    Loaders prefetch samples and may discard them, so a step is matched with a sample by its size. All ranks have the
+    same secret `sample_key`, from which each computes every rank's part of a distributed sample.
     """
 
-    def __init__(self, optimizer: Any) -> None:
+    def __init__(self, optimizer: Any, sample_key: bytes) -> None:
+        self._sample_key, self._distributed_sample_count = sample_key, 0
         self._unused_samples: Counter[_Sample] = Counter()
         # An interrupted training may have left the sum of a part of a sample, whose rows no verifier has counted.
         _splitters.pop(optimizer, None)
@@ -58,6 +72,7 @@ class SampleRegistry:
             if accelerate_module := sys.modules.get("accelerate.data_loader"):
                 _patch_skipping_sampler(accelerate_module.SkipBatchSampler)
             _registries.add(self)
+        _check_data_sets()
         _restart_iterators()
 
     def release(self) -> None:
@@ -79,15 +94,15 @@ class _SampleSplitter:
     """Splits samples into physical batches for `BatchMemoryManager`, and continues each in the next epoch.
 
     Frameworks end an epoch after `len(loader)` batches, which may be inside a sample. Dropping that sample would select
-    the steps by their sizes.
+    the steps by their sizes. All ranks split a sample into equally many batches, or their collectives would not match.
     """
 
     def __init__(self, record_count: int | None) -> None:
         self.record_count = record_count
         """The indices are valid only for a data set of this size."""
-        self._pending_batches: deque[tuple[list[int], bool]] = deque()
+        self._pending_batches: deque[tuple[_Indices, bool]] = deque()
         """Each has its indices, and whether the optimizer skips its step."""
-        self._announced_batches: deque[tuple[list[int], bool]] = deque()
+        self._announced_batches: deque[tuple[_Indices, bool]] = deque()
 
     def iterate_batches(self, sampler: Any) -> Iterator[list[int]]:
         pending, announced = self._pending_batches, self._announced_batches
@@ -101,18 +116,19 @@ class _SampleSplitter:
             if not pending:
                 if (sample := next(samples, None)) is None:
                     return
-                pending.append((sample, False))
+                pending.append((_Indices(sample, getattr(sample, "max_length", 0)), False))
             indices, is_skipped = pending.popleft()
             # A script may have reduced `max_batch_size` since the previous epoch, as after an out-of-memory error.
-            if (part_count := math.ceil(len(indices) / sampler.max_batch_size)) > 1:
-                *parts, last_part = (part.tolist() for part in torch.as_tensor(indices).tensor_split(part_count))
+            if (part_count := math.ceil(indices.max_length / sampler.max_batch_size)) > 1:
+                max_length, chunks = math.ceil(indices.max_length / part_count), torch.as_tensor(indices, device="cpu")
+                *parts, last_part = (_Indices(part.tolist(), max_length) for part in chunks.tensor_split(part_count))
                 pending.extendleft(reversed([*((part, True) for part in parts), (last_part, is_skipped)]))
                 continue
             while len(announced) > len(signals):
                 announced.popleft()
             announced.append((indices, is_skipped))
             sampler.optimizer.signal_skip_step(is_skipped)
-            yield indices
+            yield list(indices)
 
 
 @functools.cache
@@ -165,14 +181,37 @@ def _split_samples(sampler: Any) -> Iterator[list[int]]:
 
 def _draw_samples(sampler: Any) -> Iterator[list[int]]:
     """Opacus's distributed sampler omits empty samples, which raises the sampling rate of the others. This does not."""
+    if repeated_indices := _repeated_indices.get(sampler):
+        raise create_refusal(
+            f"a data set whose indices {repeated_indices} are one record, because epsilon counts each record once per "
+            "step; list each record once, and weight the loss instead of oversampling"
+        )
     rank, rank_count, rate = getattr(sampler, "rank", 0), getattr(sampler, "num_replicas", 1), sampler.sample_rate
-    indices = rank + rank_count * torch.arange(sampler.num_samples, device="cpu")
+    record_count = getattr(sampler, "total_size", sampler.num_samples)
     for _ in range(len(sampler)):
-        sample = indices[draw_uniform(len(indices)) < rate].tolist() if len(indices) else []
+        indices = (_draw_record_values(record_count, rank_count) < rate).nonzero().flatten()
+        max_length = int((indices % rank_count).bincount(minlength=1).max())
+        sample = _Indices(indices[indices % rank_count == rank].tolist(), max_length)
         with _lock:
             for registry in _registries:
                 registry._unused_samples[_Sample(len(sample), rate, rank_count)] += 1
         yield sample
+
+
+def _draw_record_values(record_count: int, rank_count: int) -> torch.Tensor:
+    """Return a uniform value for each record. Ranks that have drawn equally many samples get the same values."""
+    with _lock:
+        registry = min(_registries, key=lambda item: item._sample_key, default=None) if rank_count > 1 else None
+        if registry is not None:
+            registry._distributed_sample_count += 1
+            return expand_uniform(record_count, registry._sample_key, registry._distributed_sample_count)
+    return draw_uniform(record_count) if record_count else torch.empty(0, device="cpu")
+
+
+def _check_data_sets() -> None:
+    for loader in find_instances(DataLoader):
+        if not _SAMPLER_NAMES.isdisjoint(get_class_names(sampler := _list_nested_samplers(loader)[-1])):
+            _repeated_indices[sampler] = find_repeated_record(loader.dataset)
 
 
 def _restart_iterators() -> None:

@@ -54,7 +54,7 @@ class StepVerifier:
         self._is_noised = False
         self._refusal: SwarmLedgerError | None = None
         self._hooks = ExitStack()
-        self._meter = ClippingMeter(optimizer, self._hooks)
+        self._meter = ClippingMeter(module, optimizer, self._hooks)
         add_noise = functools.partial(self._add_noise, optimizer.add_noise)
         self._hooks.enter_context(override_attribute(optimizer, "add_noise", add_noise))
         self._hooks.callback(register_optimizer_step_pre_hook(self._check_optimizer).remove)

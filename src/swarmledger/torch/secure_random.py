@@ -9,6 +9,7 @@ import ssl
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import blake3
 import torch
 from torch.overrides import TorchFunctionMode
 
@@ -19,7 +20,16 @@ _DEVICE_CHUNK_LENGTH = 2**22
 
 def draw_uniform(value_count: int, device: torch.device | str = "cpu") -> torch.Tensor:
     """Return `value_count` > 0 float64 values with 52 random bits each. They lie in (0, 1), symmetrically about 0.5."""
-    words = torch.frombuffer(bytearray(ssl.RAND_bytes(8 * value_count)), dtype=torch.int64).to(device)
+    return _convert_to_uniform(ssl.RAND_bytes(8 * value_count), device)
+
+
+def expand_uniform(value_count: int, key: bytes, counter: int) -> torch.Tensor:
+    """Like `draw_uniform`, from the keyed BLAKE3 of `counter`. Use each `counter` once with the secret `key`."""
+    return _convert_to_uniform(blake3.blake3(counter.to_bytes(8), key=key).digest(8 * value_count), "cpu")
+
+
+def _convert_to_uniform(content: bytes, device: torch.device | str) -> torch.Tensor:
+    words = torch.frombuffer(bytearray(content), dtype=torch.int64).to(device)
     return words.bitwise_and_(2**52 - 1).double().add_(0.5).mul_(2.0**-52)
 
 
