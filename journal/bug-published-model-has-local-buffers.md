@@ -4,8 +4,8 @@
 - **Cause:** a study that is founded from a plain `state_dict` contains a loss's class weights. The callback repeats the study's values in them, but `model publish` has no module, and sent the file's.
 - **Invariant:** a tensor leaves the site only if `save_model`, which shares its selection with the callback, or the operator has classified the tensors. A local tensor that the study contains gets the study's values.
 - **Cost:** a study without local tensors has no record either, so it needs `--all-tensors`.
-- **Limit:** the founder's record counts as a classification, so a site with further `local_tensors` patterns must write its file with `save_model`, or name them.
-- **Test:** `test_local_buffers_of_a_plain_state_dict_are_not_published`
+- **Sibling:** the founder's record counted as a classification, so a site with further `local_tensors` sent those. Now only the file's own record or an option counts.
+- **Test:** `test_local_buffers_of_a_plain_state_dict_are_not_published`, `test_publication_needs_the_publishers_own_list_of_local_tensors`
 
 | Rejected, not built | Why |
 |---|---|

@@ -84,7 +84,6 @@ def test_update_hashes_do_not_link_two_plain_studies(create_consortium):  # noqa
     assert first["update_hash"] != second["update_hash"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the founder's record classifies every file")
 def test_publication_needs_the_publishers_own_list_of_local_tensors(found_study, tmp_path):  # noqa: F811
     torch = pytest.importorskip("torch")
     from swarmledger.torch import save_model

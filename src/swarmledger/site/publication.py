@@ -49,11 +49,11 @@ class Publication(ModelFile):
 
 def _find_local_names(path: Path, genesis: Genesis, local_patterns: Sequence[str] | None) -> set[str]:
     catalog, study_names = read_catalog(path), [name for name, _, _ in genesis.tensors]
-    if local_patterns is None and not (catalog.local_tensors or genesis.tensor_catalog.local_tensors):
+    if local_patterns is None and not catalog.local_tensors:
         raise SwarmLedgerError(
-            f"neither {path} nor the study records which tensors stay at this site, such as a loss's class weights; "
-            "if the model has none, pass --all-tensors; otherwise pass --local-tensors PATTERN, or write the file "
-            "with swarmledger.torch.save_model and the callback's local_tensors"
+            f"{path} does not record which tensors stay at this site, such as a loss's class weights; if the model "
+            "has none beyond those that the study lacks, pass --all-tensors; otherwise pass --local-tensors PATTERN, "
+            "or write the file with swarmledger.torch.save_model and the callback's local_tensors"
         )
     names = {tensor.name for tensor in catalog.local_tensors}
     names |= {alias for alias, name in catalog.aliases if name in names}
