@@ -8,6 +8,6 @@
 
 **Fix.** The attributes that `validation_step` changes during `evaluate_model` are restored afterward. Restoring all attributes would erase a history that `evaluate_model` keeps on purpose. A monitor of a name that only `evaluate_model` logs is refused, since no value of an epoch describes one saved model.
 
-**Cost.** A shallow copy of the module's plain attributes per evaluation, and a comparison of their lengths and versions per batch. Outputs in other objects are not restored; `test_outputs_in_another_object_omit_the_calls_of_evaluate_model` shows that.
+**Cost.** A shallow copy of the module's plain attributes per evaluation, and a comparison of their lengths and versions per batch. Outputs in other objects have [their own entry](bug-validation-outputs-in-other-objects.md).
 
 **Test.** `test_outputs_that_validation_step_collects_omit_the_calls_of_evaluate_model`, `test_monitor_of_a_name_that_only_evaluate_model_logs_is_refused`

@@ -945,15 +945,15 @@ def test_submodule_must_exist_before_the_training_starts(peer, create_trainer, h
     assert model.statistics.step_count == 12
 
 
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="1000 is also Lightning's default")
 def test_explicit_limit_of_1000_epochs_is_the_length_of_an_epoch_schedule(create_trainer):
-    create_trainer(max_epochs=1000).fit(CounterModule("epoch"), LOADER)
+    create_trainer(max_epochs=1000).fit(module := CounterModule("epoch"), LOADER)
+    assert module.rates == [100 - 1000 * index // 16 for index in range(16)]
 
 
 def test_limit_of_1000_epochs_needs_schedule_length_because_it_is_the_default(create_trainer):
     with pytest.raises(SwarmLedgerError, match=r"max_epochs=1000 .*schedule_length=N"):
-        create_trainer(max_epochs=1000).fit(CounterModule("epoch"), LOADER)
-    create_trainer(options={"schedule_length": 16}, max_epochs=1000).fit(module := CounterModule("epoch"), LOADER)
+        create_trainer(max_epochs=None).fit(CounterModule("epoch"), LOADER)
+    create_trainer(options={"schedule_length": 16}, max_epochs=None).fit(module := CounterModule("epoch"), LOADER)
     assert module.rates == list(range(100, 84, -1))
 
 
@@ -1151,7 +1151,6 @@ def test_monitor_of_a_name_that_only_evaluate_model_logs_is_refused(create_train
         trainer.fit(CounterModule(), LOADER, validation_loader)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the module's own containers are restored")
 def test_outputs_in_another_object_omit_the_calls_of_evaluate_model(create_trainer):
     outputs = []
 

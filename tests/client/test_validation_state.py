@@ -1,5 +1,10 @@
 """What `validation_step` changes during `evaluate_model` is undone as a whole, and nothing else is written."""
 
+import contextlib
+import io
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 
 pytest.importorskip("lightning")
@@ -79,3 +84,97 @@ def test_cache_in_a_submodule_matches_its_key_in_the_module():
     module.encoder = Module(cache=torch.ones(4))
     run_evaluation(module, replace_cache)
     assert len(module.encoder.cache) == module.length
+
+
+class Collector:
+    """It has the structure of MONAI's metrics."""
+
+    def __init__(self):
+        self.outputs, self.totals, self.history = None, (np.zeros(2), []), []
+
+    def add_output(self):
+        self.outputs = [*(self.outputs or ()), 1]
+        self.totals[0][0] += 1
+        self.totals[1].append(1)
+
+
+def test_outputs_in_another_object_are_removed():
+    module = Module(metrics={"dice": SimpleNamespace(collector=(collector := Collector()))})
+    with restore_validation_state(module):
+        module.validation_step(lambda _: collector.add_output())
+        collector.history.append(len(collector.outputs))
+    assert (collector.outputs, collector.totals[0].tolist(), collector.totals[1]) == (None, [0, 0], [])
+    assert collector.history == [1]
+
+
+def test_object_with_an_open_file_keeps_its_position():
+    module = Module(writer=(writer := SimpleNamespace(file=io.StringIO(), position=0)))
+    run_evaluation(module, lambda _: setattr(writer, "position", writer.position + writer.file.write("a")))
+    assert writer.position == 2
+
+
+global_cache, is_stopping = torch.ones(4), False
+
+
+def replace_global_cache(length):
+    global global_cache
+    global_cache = torch.ones(length)
+
+
+def test_cache_in_a_variable_matches_its_key_in_the_module(monkeypatch):
+    closure_cache = torch.ones(4)
+
+    class CachingModule(Module):
+        @torch.no_grad()
+        def validation_step(self, handle_signal):
+            nonlocal closure_cache
+            if not is_stopping:
+                self.length, closure_cache = 5, torch.ones(5)
+                replace_global_cache(5)
+            handle_signal(self)
+
+    run_evaluation(module := CachingModule(length=4), lambda _: monkeypatch.setitem(globals(), "is_stopping", True))
+    assert (module.length, len(closure_cache), len(global_cache), is_stopping) == (4, 4, 4, True)
+
+
+def test_cache_in_a_persistent_buffer_matches_its_key():
+    def replace_cache(module):
+        module.length, module.mask, module.count = 5, torch.ones(5), module.count + 1
+
+    module = Module(length=4)
+    module.register_buffer("mask", torch.ones(4))
+    module.register_buffer("count", torch.zeros(()))
+    run_evaluation(module, replace_cache)
+    assert (module.length, len(module.mask), module.count) == (4, 4, 2)
+
+
+@pytest.mark.parametrize(("old_length", "new_length"), [(4, 5), (0, 5), (4, 2**21)])
+def test_tensor_that_is_resized_in_place_is_restored(old_length, new_length):
+    module = Module(cache=torch.ones(old_length))
+    run_evaluation(module, lambda module: module.cache.resize_(new_length).zero_())
+    assert module.cache.equal(torch.ones(old_length))
+
+
+def test_outputs_of_a_failed_step_are_removed():
+    """A script may retry with a smaller batch after an out-of-memory error."""
+    module = Module(outputs=[])
+    with restore_validation_state(module), contextlib.suppress(ZeroDivisionError):
+        module.validation_step(lambda module: module.outputs.append(1) or 1 / 0)
+    assert module.outputs == []
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_scripted_and_compiled_submodules_are_accepted():
+    module = Module(outputs=[])
+    module.layers = torch.nn.Sequential(
+        torch.jit.script(torch.nn.BatchNorm1d(2)), torch.compile(torch.nn.LSTM(2, 2), backend="eager")
+    )
+    run_evaluation(module, lambda module: module.outputs.append(module.layers(torch.ones(2, 2))))
+    assert module.outputs == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an object with a file may be a writer")
+def test_outputs_in_an_object_with_an_open_file_are_removed():
+    module = Module(collector=(collector := SimpleNamespace(file=io.StringIO(), outputs=[])))
+    run_evaluation(module, lambda _: collector.outputs.append(1))
+    assert collector.outputs == []

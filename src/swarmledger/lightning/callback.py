@@ -12,7 +12,7 @@ from typing import Any, Unpack
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.lightning.checkpoints import Checkpoints
 from swarmledger.lightning.evaluation_logs import EvaluationLogs, use_batch_hook_name
-from swarmledger.lightning.limits import TrainerLimits, restore_stop_conditions
+from swarmledger.lightning.limits import TrainerLimits, record_explicit_limits, restore_stop_conditions
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.frameworks import FrameworkAdapter
@@ -40,7 +40,10 @@ def _create_base_class() -> type:
     names = [name for name in ("lightning", "pytorch_lightning") if importlib.util.find_spec(name)]
     if not names:
         raise ModuleNotFoundError("swarmledger.lightning needs Lightning: pip install 'swarmledger[lightning]'")
-    return type("LightningCallback", tuple(importlib.import_module(name).Callback for name in names), {})
+    packages = [importlib.import_module(name) for name in names]
+    for package in packages:
+        record_explicit_limits(package.Trainer)
+    return type("LightningCallback", tuple(package.Callback for package in packages), {})
 
 
 _LightningCallback: Any = _create_base_class()

@@ -1,14 +1,34 @@
 """The Trainer's limits of epochs and steps, in a study that ends the training."""
 
+import functools
+import inspect
+import sys
+import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
 from swarmledger.torch.overrides import override_members
 
-# Lightning sets a `max_epochs` of 1,000 for a script without limits, before any callback runs. So that value
-# is neither known to be the script's length, nor known not to be.
 _DEFAULT_LIMITS = (1000, -1)
+_has_explicit_epoch_limit: "weakref.WeakKeyDictionary[Any, bool]" = weakref.WeakKeyDictionary()
+
+
+def record_explicit_limits(trainer_class: type) -> None:
+    """Lightning sets a `max_epochs` of 1,000 for a script without limits, before any callback runs."""
+    namespace = vars(sys.modules[trainer_class.__module__])
+    if (parse_limits := namespace.get("_parse_loop_limits")) is None:
+        return
+
+    @functools.wraps(parse_limits)
+    def record_limits(*arguments: Any, **options: Any) -> Any:
+        values = inspect.signature(parse_limits).bind(*arguments, **options).arguments
+        if "trainer" in values:
+            # A later `fit` passes the value that the first one has set.
+            _has_explicit_epoch_limit.setdefault(values["trainer"], values.get("max_epochs") is not None)
+        return parse_limits(*arguments, **options)
+
+    namespace["_parse_loop_limits"] = record_limits
 
 
 class TrainerLimits:
@@ -43,7 +63,8 @@ class TrainerLimits:
         if not self._trainer.lightning_module.automatic_optimization:
             return self._step_count if self._has_script_read_estimate else None
         if config.interval == "epoch":
-            has_epoch_limit = max_epochs not in (None, -1) and self._script_limits != _DEFAULT_LIMITS
+            is_default = self._script_limits == _DEFAULT_LIMITS and not _has_explicit_epoch_limit.get(self._trainer)
+            has_epoch_limit = max_epochs not in (None, -1) and not is_default
             return max_epochs / frequency if has_epoch_limit else None
         # Otherwise, the script may have computed a length from the size of its data set.
         is_shared = self._has_script_read_estimate or max_epochs == -1 or max_steps != -1
