@@ -81,7 +81,6 @@ def test_change_of_one_weight_between_two_steps_is_refused(start_fake_peer, seri
         callback.close()
 
 
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="only a change of the root's mode counts as a whole")
 def test_hook_may_call_eval_on_a_module_whose_root_is_in_evaluation_mode(start_fake_peer, serialize_model):
     model = create_network()
     peer = start_fake_peer(serialize_model(model), auto_commit=True)
@@ -101,7 +100,6 @@ def test_hook_may_call_eval_on_a_module_whose_root_is_in_evaluation_mode(start_f
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DDP's broadcast of buffers counts as a change")
 def test_ddp_may_wrap_a_parent_of_the_module(start_fake_peer, serialize_model, tmp_path):
     start_fake_peer(serialize_model(create_network()), auto_commit=True)
     result = run_ranks(tmp_path, DDP_SCRIPT)
@@ -111,7 +109,6 @@ def test_ddp_may_wrap_a_parent_of_the_module(start_fake_peer, serialize_model, t
 
 @pytest.mark.slow
 @REQUIRES_FSDP2
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each call creates a process group")
 def test_save_model_of_a_sharded_model_leaks_no_descriptors(tmp_path):
     descriptor_counts = list(map(int, run_ranks(tmp_path, SHARDED_SCRIPT).stdout.split()[-6:]))
     assert descriptor_counts[5] < descriptor_counts[0] + 5
@@ -119,7 +116,6 @@ def test_save_model_of_a_sharded_model_leaks_no_descriptors(tmp_path):
 
 @pytest.mark.slow
 @REQUIRES_FSDP2
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="compute_box calls a method of a later PyTorch")
 def test_sharded_model_raises_no_attribute_error_with_the_dtensor_of_pytorch_2_4(tmp_path):
     script = "import torch.distributed.tensor\ndel torch.distributed.tensor.DTensor.__create_chunk_list__\n"
-    assert "has no attribute '__create_chunk_list__'" not in run_ranks(tmp_path, script + SHARDED_SCRIPT).stderr
+    assert "needs PyTorch 2.6 or later" in run_ranks(tmp_path, script + SHARDED_SCRIPT).stderr

@@ -67,9 +67,11 @@ class ModeGuard:
             yield
         finally:
             paths = [path for path, layer in self._module.named_modules() if modes.get(layer) and not layer.training]
+            is_whole_module = not any(_get_modes(self._module).values())
             if paths:
                 _restore_modes(modes)
-        if paths and paths[0]:
+        # The root may have been in evaluation mode already, while only a submodule trained.
+        if paths and paths[0] and not is_whole_module:
             raise SwarmLedgerError(
                 f"{hook_name} has left the submodule {paths[0]!r} in evaluation mode. Call eval() on the whole module, "
                 "which the callback undoes, or inside `with callback.modify_model():` if it is meant for the training"

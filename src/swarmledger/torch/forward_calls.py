@@ -69,7 +69,10 @@ class ForwardWatcher:
         _remove_hooks(self._key)
 
     def _enter_call(self, layer: torch.nn.Module) -> None:
-        if id(layer) in self._layer_ids or id(unwrap_model(layer)) in self._layer_ids:
+        module = unwrap_model(layer)
+        # DDP broadcasts the buffers of all submodules before it calls any of them.
+        candidates = module.modules() if isinstance(layer, torch.nn.parallel.DistributedDataParallel) else (module,)
+        if id(layer) in self._layer_ids or not self._layer_ids.isdisjoint(map(id, candidates)):
             self._outermost_layer = layer
             self._on_enter(layer)
 

@@ -13,7 +13,7 @@ from swarmledger.torch.callback import SwarmCallback
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.options import CallbackOptions
 from swarmledger.torch.overrides import override_members, skip_repeated_calls
-from swarmledger.torch.ranks import RankGroup
+from swarmledger.torch.ranks import get_shared_ranks
 from swarmledger.torch.session import fetch_study_limits
 from swarmledger.torch.step_track import get_schedule_length, is_step_scheduler
 from swarmledger.torch.termination import TerminationGuard, WaitInterrupted
@@ -51,7 +51,7 @@ class FrameworkAdapter:
         guard = TerminationGuard()
         try:
             with guard.defer_handler():
-                max_rounds, max_steps = RankGroup().run_on_rank_zero(
+                max_rounds, max_steps = get_shared_ranks().run_on_rank_zero(
                     lambda: guard.run_wait(lambda: fetch_study_limits(self._site_directory))
                 )
         except WaitInterrupted:

@@ -26,6 +26,8 @@ Result = TypeVar("Result")
 
 _open_groups: "list[tuple[int, weakref.ref[RankGroup], weakref.ref[Any]]]" = []
 """The ID of the process that has created each process group, its owner, and the group."""
+_shared_groups: "weakref.WeakKeyDictionary[Any, RankGroup]" = weakref.WeakKeyDictionary()
+"""By the default process group, which a script may replace."""
 
 
 class _Call(NamedTuple):
@@ -145,6 +147,15 @@ class RankGroup:
         values = [value]
         distributed.broadcast_object_list(values, src=0, group=self._group, device=torch.device("cpu"))
         return values[0]
+
+
+def get_shared_ranks() -> RankGroup:
+    """Collective. For the duration of one call, because each process group keeps its sockets until the exit."""
+    if not _is_distributed():
+        return RankGroup()
+    if (default_group := distributed.group.WORLD) not in _shared_groups:
+        _shared_groups[default_group] = RankGroup()
+    return _shared_groups[default_group]
 
 
 @atexit.register

@@ -27,7 +27,7 @@ from swarmledger.torch.host_buffers import (
     split_rows,
     view_bytes,
 )
-from swarmledger.torch.ranks import RankGroup
+from swarmledger.torch.ranks import RankGroup, get_shared_ranks
 from swarmledger.torch.state import Tensors, get_state, hash_tensors
 from swarmledger.torch.termination import defer_signals
 
@@ -43,7 +43,7 @@ class ShardGroup:
         """Without `ranks`, only a sharded module involves other processes."""
         state = get_state(module)
         shards = {name: value for name, value in state.items() if get_dtensor(value) is not None}
-        self.ranks = ranks or RankGroup(is_enabled=bool(shards))
+        self.ranks = ranks or (get_shared_ranks() if shards else RankGroup(is_enabled=False))
         self.sources: dict[str, Callable[[], Mapping[str, torch.Tensor]]] = {}
         self.whole_shapes = {name: get_whole_shape(value) for name, value in shards.items()}
         """Has the sharded tensors."""
@@ -179,6 +179,10 @@ def _is_partition(boxes: frozenset[Box], shape: tuple[int, ...]) -> bool:
 
 def _check_box(name: str, shard: torch.Tensor) -> Box:
     dtensor = get_dtensor(shard)
+    if not hasattr(dtensor, "__create_chunk_list__"):
+        raise SwarmLedgerError(
+            f"the sharded {describe_tensor(name)} needs PyTorch 2.6 or later, not {torch.__version__}"
+        )
     if type(shard) is torch.Tensor and not any(placement.is_partial() for placement in dtensor.placements):
         box = compute_box(shard)
         if tuple(end - begin for begin, end in box) == shard.shape or not (shard.numel() or _count_elements(box)):
