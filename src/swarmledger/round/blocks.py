@@ -12,6 +12,7 @@ describe the bytes that arrived.
 import abc
 import asyncio
 import collections
+import contextlib
 import functools
 import itertools
 import threading
@@ -169,11 +170,14 @@ class BlockPipeline:
         _verify_checksums([view[byte_range] for view, byte_range, _ in pieces], [checksum for *_, checksum in pieces])
 
     def _verify_hashed_blocks(self) -> None:
-        try:
+        hashed = Block([], [])
+        with contextlib.suppress(IndexError):
             while True:
-                _verify_checksums(*self._hashed_blocks.popleft())
-        except IndexError:
-            pass
+                parts, checksums = self._hashed_blocks.popleft()
+                hashed.parts.extend(parts)
+                hashed.checksums.extend(checksums)
+        try:
+            _verify_checksums(*hashed)
         except ChangedBlockError as error:
             self._record_error(error)
 
