@@ -1,3 +1,5 @@
+import hashlib
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -90,3 +92,21 @@ def test_corrupt_delta_is_refused_or_has_the_chunk_size():
             except SchemaError:
                 continue
             assert len(decoded) == len(data)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "expected_digest"),
+    [("BF16", "24e0b1cbcb5b1a1c"), ("F16", "6db7d15ee40450e9"), ("I16", "17e0114e9d181058")],
+)
+def test_16_bit_deltas_have_the_bytes_of_the_scalar_encoder(dtype, expected_digest):
+    """The digests are those of 0.5.0. The steps give every mode, and groups of fields that exceed a word."""
+    layout, digest = ModelLayout([TensorSpec("w", dtype, (2**21,))]), hashlib.sha256()
+    for shift_bits, density, exponent_mask in itertools.product(range(16), (0, 3, 60, 256), (0x8FFF, 0x81FF, 0xFFFF)):
+        noise = hashlib.shake_128(f"{shift_bits} {density}".encode()).digest(3 * layout.chunk_size)
+        base, step, draws = np.frombuffer(noise, "<i2").reshape(3, -1)
+        base = (base.view("<u2") & exponent_mask).view("<i2")
+        step = np.where(draws >> 8 > 120, step, step >> shift_bits) * (draws & 255 < density)
+        data = (base + step).tobytes()
+        digest.update(encoded := encode_delta(layout, 0, data, base.tobytes()))
+        assert decode_delta(layout, 0, encoded, base.tobytes()) == data
+    assert digest.hexdigest()[:16] == expected_digest

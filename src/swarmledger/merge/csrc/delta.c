@@ -162,6 +162,24 @@ INLINE int get_bit_length(uint32_t value) {
     return length < 0 ? 0 : length > 32 ? 32 : length;
 }
 
+typedef struct {
+    int mode, scale;
+} BlockHeader;
+
+/* The sums are those of the changed elements' bit lengths, and of these plus the base's exponents. */
+INLINE BlockHeader write_block_header(Writers *writers, int count, int changed_count, int length_sum, int scale_sum) {
+    if (!changed_count) {
+        write_bits(&writers->modes, UNCHANGED, MODE_BITS);
+        return (BlockHeader){UNCHANGED};
+    }
+    /* SPARSE costs a bit per changed element, and saves the low bits of each unchanged one. */
+    int is_sparse = (count - changed_count) * (length_sum - 2 * changed_count) > changed_count * changed_count;
+    BlockHeader header = {is_sparse ? SPARSE : DENSE, (scale_sum + changed_count / 2) / changed_count};
+    write_bits(&writers->modes, header.mode, MODE_BITS);
+    write_bits(&writers->scales, header.scale, SCALE_BITS);
+    return header;
+}
+
 INLINE void encode_block(Writers *writers, const uint32_t *values, const uint32_t *bases, int count, Format format) {
     _Alignas(64) uint32_t residuals[BLOCK_SIZE];
     _Alignas(64) int lengths[BLOCK_SIZE], classes[BLOCK_SIZE];
@@ -176,15 +194,9 @@ INLINE void encode_block(Writers *writers, const uint32_t *values, const uint32_
         length_sum += length;
         scale_sum += (length + get_exponent(bases[i], format)) & -is_changed;
     }
-    if (!changed_count) {
-        write_bits(&writers->modes, UNCHANGED, MODE_BITS);
-        return;
-    }
-    /* SPARSE costs a bit per changed element, and saves the low bits of each unchanged one. */
-    int is_sparse = (count - changed_count) * (length_sum - 2 * changed_count) > changed_count * changed_count;
-    int scale = (scale_sum + changed_count / 2) / changed_count;
-    write_bits(&writers->modes, is_sparse ? SPARSE : DENSE, MODE_BITS);
-    write_bits(&writers->scales, scale, SCALE_BITS);
+    BlockHeader header = write_block_header(writers, count, changed_count, length_sum, scale_sum);
+    if (header.mode == UNCHANGED) return;
+    int scale = header.scale, is_sparse = header.mode == SPARSE;
     for (int i = 0; i < count; i++) {
         int order = predict_order(scale, bases[i], format), excess = lengths[i] - order;
         int is_written = -(!is_sparse | (lengths[i] != 0));
@@ -194,6 +206,23 @@ INLINE void encode_block(Writers *writers, const uint32_t *values, const uint32_
     }
     write_classes(&writers->classes, classes, count);
     write_residuals(&writers->residuals, residuals, lengths, count);
+}
+
+#ifdef HAS_AVX2_DISPATCH
+#include "delta_avx2.h"
+#endif
+
+INLINE void encode_elements(Writers *writers, const uint8_t *data, const uint8_t *base, int count, Format format) {
+    _Alignas(64) uint32_t values[BLOCK_SIZE], bases[BLOCK_SIZE];
+#ifdef HAS_AVX2_DISPATCH
+    if (format.width == 2 && count == BLOCK_SIZE && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) {
+        prefetch_ahead(data, 2 * BLOCK_SIZE), prefetch_ahead(base, 2 * BLOCK_SIZE);
+        return encode_16_bit_block(writers, data, base, format);
+    }
+#endif
+    load_elements(values, data, count, format.width);
+    load_elements(bases, base, count, format.width);
+    encode_block(writers, values, bases, count, format);
 }
 
 /* For each byte, the indices of its set bits, one in each byte. */
@@ -334,7 +363,6 @@ MULTIVERSION size_t encode_delta(
     uint8_t *classes = output + base.size + DELTA_OUTPUT_MARGIN, *scales = classes + base.size + DELTA_OUTPUT_MARGIN;
     uint8_t *modes = scales + 2 * count_delta_blocks(base, format) + 8;
     Writers writers = {.modes = {modes}, .residuals = {residuals}, .scales = {scales}, .classes = {classes}};
-    _Alignas(64) uint32_t values[BLOCK_SIZE], bases[BLOCK_SIZE];
     _Alignas(64) double squares[BLOCK_SIZE] = {0};
     size_t encoded_size = 0;
     for (size_t offset = 0; offset < base.size; offset += BLOCK_SIZE * format.width) {
@@ -342,9 +370,7 @@ MULTIVERSION size_t encode_delta(
         if (type <= F16)
             DISPATCH_FLOAT(type, add_squares, squares, data + offset, base.data + offset, count * format.width);
         if (encoded_size >= base.size) continue;
-        load_elements(values, data + offset, count, format.width);
-        load_elements(bases, base.data + offset, count, format.width);
-        encode_block(&writers, values, bases, count, format);
+        encode_elements(&writers, data + offset, base.data + offset, count, format);
         encoded_size = (size_t)(writers.residuals.next - output + 1) + (size_t)(writers.scales.next - scales + 1) +
                        (size_t)(writers.classes.next - classes + 1) + PADDING_BYTES;
     }
