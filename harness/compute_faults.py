@@ -25,8 +25,8 @@ from swarmledger.merge.codecs.lossless import LosslessCodec
 from swarmledger.merge.codecs.quantized import QuantizedCodec
 from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunk
 from swarmledger.merge.ring.codec import RingCodec
+from swarmledger.merge.ring.decoding import PayloadDecoding
 from swarmledger.merge.ring.payloads import PayloadEncoding
-from swarmledger.merge.ring.rotation import RunDecoding
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.reduce import PlainReducer
 from swarmledger.round.secure import reduce, site_masks
@@ -41,7 +41,7 @@ BIT_FLIP_KINDS = (
     *("partial_sum", "difference", "decoding"),
 )
 MASKED_BIT_FLIP_KINDS = ("masked_sum", "mask")
-"""Only secure rounds have these. A wrong `mask` can make the round's sum unrecoverable."""
+"""Only secure rounds have these."""
 WRONG_KERNEL_KINDS = ("sum_kernel", "encoding_kernel", "shared_sum", "shared_encoding")
 """The last two change the results of the native and the NumPy kernels alike, as a wrong CPU does."""
 
@@ -111,7 +111,10 @@ class ComputeFaults:
         self._replace_arguments("shared_encoding", RingCodec, "measure_chunks", _skip_first_chunk)
         for name in ("sum_deltas", "sum_codes"):
             after("sum_kernel", native.kernels, name, lambda sums, *_: sums and (1.25 * np.frombuffer(sums)).tobytes())
-        after("sum_kernel", native.kernels, "decode_runs", _negate_differences)
+        decode_payloads = native.kernels.decode_payloads
+        mock.patch.object(
+            native.kernels, "decode_payloads", lambda jobs: decode_payloads(tuple(map(self._negate_differences, jobs)))
+        ).start()
         after("encoding_kernel", native.kernels, "encode_payloads", _change_payloads)
         after("encoding_kernel", native.kernels, "run_calls", _change_encodings)
         if native.HAS_BATCH_DIGESTS:
@@ -171,6 +174,9 @@ class ComputeFaults:
             return results
 
         mock.patch.object(native.kernels, "merge_batches", merge_with_faults).start()
+
+    def _negate_differences(self, job: PayloadDecoding) -> PayloadDecoding:
+        return job._replace(factors=(-np.frombuffer(job.factors)).tobytes()) if self._take_fault("sum_kernel") else job
 
     def _flip_bit(self, data: Buffer) -> None:
         """Write through the address, as a faulty memory cell does, because `data` may be read-only."""
@@ -239,11 +245,6 @@ def _increment_sample_count(*arguments: Any) -> tuple[Any, ...]:
 
 def _skip_first_chunk(chunks: dict[int, Buffer], bases: dict[int, Buffer], *arguments: Any) -> tuple[Any, ...]:
     return chunks | {index: bases[index] for index in sorted(chunks)[:1]}, bases, *arguments
-
-
-def _negate_differences(_: object, runs: Iterable[RunDecoding]) -> None:
-    for run in runs:
-        np.frombuffer(run.differences)[:] *= -1
 
 
 def _change_payloads(_: object, jobs: Iterable[PayloadEncoding]) -> None:

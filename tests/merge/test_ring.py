@@ -1,6 +1,7 @@
 """The arithmetic of secure aggregation, with random masks, against the independent reference."""
 
 import math
+import zlib
 
 import ml_dtypes
 import msgspec
@@ -14,7 +15,8 @@ from harness import reference_ring
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge import native
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.ring import lanes, payloads, rotation
+from swarmledger.merge.quantization import Quantization
+from swarmledger.merge.ring import decoding, lanes, payloads, rotation
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, find_inaccurate_matrices
 from swarmledger.merge.ring.scale import RingScale, check_range, decode_scale, encode_scale
@@ -88,20 +90,23 @@ def test_kernels_agree_on_every_finite_16_bit_value(dtype_name):
 
     table, key = np.array([element_type, 0, 64, 5, 3]).tobytes(), bytes(range(16))
 
-    def run_kernels(encode_payloads, decode_runs, data, base, factor):
+    def run_kernels(encode_payloads, decode_payloads, data, base, factor):
         payload, figures = bytearray(lanes.LANE_BYTES * (32 + 14 + 2)), np.empty(2)
-        differences, is_unchanged = np.empty(64), np.arange(64) < 3
         inputs = data, base, table, np.array([factor]).data, data[:16], signs, key
         encode_payloads((payloads.PayloadEncoding(payload, figures.data, *inputs, 24, True, False),))
-        arrays = differences.data, is_unchanged.data, lanes.unpack_payload(payload, 32, 24)[:64].data
-        decode_runs((rotation.RunDecoding(*arrays, base, element_type, 2 / factor, signs, True, True, True),))
-        return payload, figures[1], differences.tolist(), is_unchanged.tolist()
+        # The first row counts as unchanged, the zeros are kept, and the run counts as non-negative.
+        sums, outputs = bytearray(payload), (bytearray(8 * 16), bytearray(8 * 64), bytearray(64))
+        lanes.write_lanes(sums, 32, np.array([0, *[1] * 13, payloads.NON_NEGATIVE_UNIT]))
+        quantization = Quantization(np.array([element_type, 0, 64, 0]).tobytes(), 8)
+        inputs = (sums,), base, table, np.array([2 / factor]).data, signs, quantization
+        codes = decode_payloads((decoding.PayloadDecoding(*outputs, *inputs, 0, 1, 24, True, True),))
+        return payload, figures[1], codes, outputs[0], np.frombuffer(outputs[1]).tolist(), outputs[2]
 
     for base in values.reshape(-1, 64):
         data = np.where(generator.random(64) < 0.2, generator.permutation(base), base)
         arguments = data.tobytes(), base.tobytes(), 2.0**18 / float(abs(base.astype("f8")).max())
-        expected = run_kernels(payloads.encode_payloads, rotation.decode_runs, *arguments)
-        assert run_kernels(native.kernels.encode_payloads, native.kernels.decode_runs, *arguments) == expected
+        expected = run_kernels(payloads.encode_payloads, decoding.decode_payloads, *arguments)
+        assert run_kernels(native.kernels.encode_payloads, native.kernels.decode_payloads, *arguments) == expected
 
 
 @requires_native
@@ -134,6 +139,54 @@ def test_native_encoding_refuses_inconsistent_sizes(change):
     native.kernels.encode_payloads((job,))
     with pytest.raises(ValueError, match="invalid"):
         native.kernels.encode_payloads((job._replace(**change),))
+
+
+def create_decoding(group_sums, code_bits, merged_bits=8):
+    """The chunk has two runs, with 6 and 5 rows."""
+    base = np.linspace(-1, 1, 51, dtype="f4").tobytes() + np.ones(50, "f2").tobytes()
+    runs, quantized_runs = [[1, 0, 51, 10, 3], [3, 204, 50, 10, 0]], [[1, 0, 51, 100], [3, 204, 50, 302]]
+    inputs = base, np.array(runs).tobytes(), np.array([1e-3, 1e-7]).data, rotation.create_signs(b"", 51)
+    outputs = bytearray(8 * 14), bytearray(8 * 101), bytearray(101)
+    quantization = Quantization(np.array(quantized_runs).tobytes(), merged_bits)
+    return decoding.PayloadDecoding(*outputs, group_sums, *inputs, quantization, 7, 2, code_bits, True, True)
+
+
+@requires_native
+@pytest.mark.parametrize("merged_bits", [8, 2])
+@pytest.mark.parametrize("code_bits", CODE_SIZES)
+def test_kernels_agree_on_the_decoding_of_arbitrary_lanes(code_bits, merged_bits):
+    generator, size = np.random.default_rng(0), lanes.LANE_BYTES * (lanes.count_packed_lanes(101, code_bits) + 14)
+    for group_count in [1, 2, 20] * 30:
+        # These bytes give every borrow between the fields, and some flags of 0.
+        byte_values = generator.choice(np.array([0, 0, 0, 0, 1, 127, 128, 255], "u1"), (group_count, size))
+        jobs = [create_decoding(tuple(map(bytes, byte_values)), code_bits, merged_bits) for _ in range(2)]
+        assert native.kernels.decode_payloads((jobs[0],)) == decoding.decode_payloads((jobs[1],))
+        assert jobs[0][:3] == jobs[1][:3]
+
+
+@requires_native
+@pytest.mark.parametrize(
+    "change",
+    [
+        *({name: bytearray(7)} for name in ("wide_sums", "differences", "is_unchanged", "base", "factors", "signs")),
+        *({"group_sums": sums} for sums in ((), (bytes(282),), (bytes(288), bytes(282)), (bytes(288),) * 257)),
+        {"quantization": Quantization(np.array([[1, 0, 52, 0], [3, 208, 48, 0]]).tobytes(), 8)},
+        {"quantization": Quantization(b"", 8)},
+        {"code_bits": 8},
+    ],
+)
+def test_native_decoding_refuses_inconsistent_sizes(change):
+    job = create_decoding((bytes(288),), 16)
+    native.kernels.decode_payloads((job,))
+    with pytest.raises(ValueError, match="invalid"):
+        native.kernels.decode_payloads((job._replace(**change),))
+
+
+@requires_native
+def test_native_crcs_equal_those_of_zlib():
+    data = np.random.default_rng(0).bytes(300_000)
+    buffers = tuple(memoryview(data)[size % 7 :][:size] for size in (*range(300), 4096, 262_145))
+    assert native.kernels.compute_crcs(buffers) in (None, [*map(zlib.crc32, buffers)])
 
 
 @seeded

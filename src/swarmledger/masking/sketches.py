@@ -68,10 +68,8 @@ def compute_chunk_sketches(
         bins = hashlib.shake_128(f"sketch {index} {byte_range.start}".encode()).digest(-(-count // stride))
         jobs.append(rotation.RunSampling(sums.data, data, base, element_type, stride, bins))
     (native.kernels if native.is_enabled() else rotation).sample_runs(tuple(jobs))
-    sketches = {
-        index: ChunkSketch({}, _compute_matrix_checksums(layout, index, chunk), np.zeros(_SUM_COUNT))
-        for index, chunk in chunks.items()
-    }
+    checksums = _compute_matrix_checksums(layout, chunks)
+    sketches = {index: ChunkSketch({}, checksums[index], np.zeros(_SUM_COUNT)) for index in chunks}
     with np.errstate(all="ignore"):
         for sums, job, (index, name, _, _) in zip(signed_sums, jobs, runs, strict=True):
             run_sums = math.sqrt(job.stride) * (sums[:_SUM_COUNT] - sums[_SUM_COUNT:])
@@ -82,13 +80,16 @@ def compute_chunk_sketches(
     return sketches
 
 
-def _compute_matrix_checksums(layout: RingLayout, index: int, chunk: Buffer) -> dict[str, bytes]:
-    view = memoryview(chunk)
-    return {run.name: zlib.crc32(view[run.byte_range]).to_bytes(4, "little") for run in layout.matrix_runs[index]}
+def _compute_matrix_checksums(layout: RingLayout, chunks: Mapping[int, Buffer]) -> dict[int, dict[str, bytes]]:
+    views = tuple(memoryview(chunks[index])[run.byte_range] for index in chunks for run in layout.matrix_runs[index])
+    crcs = iter((native.is_enabled() and native.kernels.compute_crcs(views)) or map(zlib.crc32, views))
+    return {
+        index: {run.name: next(crcs).to_bytes(4, "little") for run in layout.matrix_runs[index]} for index in chunks
+    }
 
 
 def _encode_matrix_digests(chunk_checksums: Iterable[dict[str, bytes]]) -> bytes:
-    """`chunk_checksums` has the result of `_compute_matrix_checksums` for all chunks in order."""
+    """`chunk_checksums` has the `matrix_checksums` of all chunks in order."""
     checksums: dict[str, bytes] = {}
     for items in chunk_checksums:
         for name, checksum in items.items():

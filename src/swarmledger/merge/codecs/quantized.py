@@ -219,23 +219,26 @@ class QuantizedCodec(Codec):
         fields = CODE_BITS[self._compression], DEFAULT_FLAGS, _MAX_MERGED_DIFFERENCE, self._derive_seed("")
         return exact and MergeParameters(exact.weights, total_sample_count, *fields)
 
+    def get_merged_quantization(self, index: int) -> tuple[Quantization, int]:
+        """Return the runs, which may be none, and the seed for the `quantize_differences` of a merged chunk."""
+        return self._quantizations[index] or Quantization(b"", CODE_BITS[self._compression]), self._derive_seed("")
+
     def encode_merged(
         self,
         index: int,
         exact: Buffer,
-        differences: NDArray[np.float64],
+        codes: bytes,
         non_negative_runs: list[bool],
         is_unchanged: NDArray[np.bool],
         base: Buffer,
     ) -> Steps[tuple[Buffer, Buffer]]:
-        """Quantize the mean `differences` of the runs now, and return the steps to the encoded and the merged chunk."""
+        """Return the steps from `codes` to the encoded and the merged chunk. Only int2 reads `is_unchanged`."""
         runs, exact_base = self._split_chunk(index, base)
         if exact_base:
             exact = delta.encode_delta(self._exact_layout, index, exact, exact_base)
         if not runs:
             return self._join_merged(index, exact, b"", None, base)
         flags = constraints.encode_run_flags(runs, non_negative_runs, is_unchanged, base)
-        codes = self._kernels.quantize_differences(runs, differences.data, base, self._derive_seed(""))
         return self._join_merged(index, exact, codes, flags, base)
 
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:

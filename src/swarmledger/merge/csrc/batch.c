@@ -249,15 +249,18 @@ static PyObject *call_add_keystreams(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "O!y*y*|p", &PyTuple_Type, &tuple, &seeds, &is_added, &allows_vaes)) return NULL;
     if (parse_ranges(&list, tuple, "(w*L)")) {
         int is_valid = seeds.len == SEED_BYTES * is_added.len;
-        for (Range *range = list.ranges; range < list.ranges + list.count; range++)
+        Py_ssize_t keystream_size = 0;
+        for (Range *range = list.ranges; range < list.ranges + list.count; range++) {
             is_valid &= range->buffer.len % PAYLOAD_LANE_BYTES == 0 && range->buffer.len <= INT32_MAX;
-        Py_BEGIN_ALLOW_THREADS
+            keystream_size += range->buffer.len * is_added.len;
+        }
+        PyThreadState *state = keystream_size < MIN_RELEASED_BYTES ? NULL : PyEval_SaveThread();
         for (Range *range = list.ranges; is_valid && range < list.ranges + list.count; range++)
             add_keystreams(
                 range->buffer.buf, range->buffer.len, range->offset, seeds.buf, is_added.buf, is_added.len,
                 has_wide_aes && allows_vaes
             );
-        Py_END_ALLOW_THREADS
+        if (state) PyEval_RestoreThread(state);
         result = is_valid ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "a payload or a seed has a wrong size");
     }
     release_ranges(&list), PyBuffer_Release(&seeds), PyBuffer_Release(&is_added);

@@ -129,19 +129,24 @@ typedef struct {
     size_t code_count, row_count, max_run_count, packed_count, flag_count, scratch_size;
 } PayloadCounts;
 
+/* ring/decoding.py describes the fields. `encoding` has no `chunk`, `digests` and `flag_key`. */
 typedef struct {
-    double factor;
-    int keeps_zeros, removes_dither, is_non_negative;
-} Decoding;
+    PayloadEncoding encoding;
+    const Bytes *group_sums;
+    size_t group_count;
+    Quantization quantization;
+    unsigned long long seed;
+    int update_count, removes_dither;
+} PayloadDecoding;
 
 double measure_run(const uint8_t *data, Bytes base, ElementType type);
 PayloadCounts count_payload_items(const PayloadEncoding *encoding);
 void encode_payload(uint8_t *payload, Float64 *figures, uint8_t *scratch, const PayloadEncoding *encoding);
-void decode_run(
-    Float64 *differences, uint8_t *is_unchanged, float *values, const Int64 *sums, Bytes base, ElementType type,
-    const int8_t *signs, Decoding decoding
+size_t get_decoding_scratch_size(PayloadCounts counts);
+size_t decode_payload(
+    uint8_t *codes, Int64 *wide_sums, Float64 *differences, uint8_t *is_unchanged, uint8_t *scratch,
+    const PayloadDecoding *decoding
 );
-void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits);
 void sum_samples(
     Float64 *sums, size_t sum_count, const uint8_t *data, const uint8_t *base, ElementType type, size_t stride, Bytes bins
 );

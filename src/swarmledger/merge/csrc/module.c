@@ -320,17 +320,18 @@ static PyObject *call_run_calls(PyObject *module, PyObject *arguments) {
     Py_ssize_t count = PyTuple_GET_SIZE(tuple), prepared_count = 0;
     Call *calls = PyMem_Calloc(count, sizeof(Call));
     if (!calls) return PyErr_NoMemory();
-    size_t work_size = 0;
+    size_t work_size = 0, base_size = 0;
     for (; prepared_count < count; prepared_count++) {
         Call *call = &calls[prepared_count];
         if (!(call->output = prepare_call(call, PyTuple_GET_ITEM(tuple, prepared_count)))) break;
-        work_size = Py_MAX(work_size, get_work_size(call));
+        work_size = Py_MAX(work_size, get_work_size(call)), base_size += call->base.len;
     }
     if (prepared_count == count) {
         uint8_t *work_space = PyMem_Malloc(work_size);
-        Py_BEGIN_ALLOW_THREADS
+        /* The calls of the self-test take a few microseconds, and taking the GIL back may take milliseconds. */
+        PyThreadState *state = base_size < 8192 ? NULL : PyEval_SaveThread();
         for (Py_ssize_t i = 0; work_space && i < count; i++) run_call(&calls[i], work_space);
-        Py_END_ALLOW_THREADS
+        if (state) PyEval_RestoreThread(state);
         results = work_space ? PyList_New(count) : PyErr_NoMemory();
         PyMem_Free(work_space);
     }

@@ -1,8 +1,8 @@
-/* The kernels of secure aggregation. ring/payloads.py, rotation.py and lanes.py give the same results. */
-#include "hadamard.h"
+/* A site's kernels of secure aggregation, and the sums. ring/payloads.py, rotation.py and lanes.py give the same results. */
 #include "noise.h"
+#include "ring.h"
 
-enum { SUM_COUNT = 32, TILE_SIZE = 128, NON_NEGATIVE_UNIT = 1 << 16 };
+enum { SUM_COUNT = 32 };
 #define MAX_SCALED_DIFFERENCE 0x1p30
 #define MAX_SCALED_NORM (MAX_SCALED_DIFFERENCE / 2)
 #define MAX_RELATIVE_DITHER 0x1p-8
@@ -85,14 +85,11 @@ MULTIVERSION static RunComparison compare_rows(uint8_t *is_changed, const uint8_
 void sum_samples(
     Float64 *sums, size_t sum_count, const uint8_t *data, const uint8_t *base, ElementType type, size_t stride, Bytes bins
 ) {
+    uint8_t bin_indices[256];
+    for (size_t bin = 0, index = 0; bin < 256; bin++, index = index + 1 < sum_count ? index + 1 : 0) bin_indices[bin] = index;
     memset(sums, 0, sum_count * sizeof(double));
     for (size_t i = 0, index = 0; i < bins.size; i++, index += stride)
-        sums[bins.data[i] % sum_count] += load_float(data, index, type) - load_float(base, index, type);
-}
-
-INLINE void multiply_signs(Float32 *restrict values, const int8_t *signs, size_t size) {
-    float norm = (float)sqrt(1.0 / (double)size);
-    for (size_t i = 0; i < size; i++) values[i] *= signs[i] * norm;
+        sums[bin_indices[bins.data[i]]] += load_float(data, index, type) - load_float(base, index, type);
 }
 
 INLINE void scale_differences(
@@ -103,10 +100,6 @@ INLINE void scale_differences(
         if (type == F64) difference = clamp_magnitude(difference, MAX_DIFFERENCE);
         values[i] = (float)clamp_magnitude(difference * factor, MAX_SCALED_DIFFERENCE);
     }
-}
-
-INLINE float widen_16_bits(uint32_t bits, ElementType type) {
-    return type == BF16 ? BIT_CAST(uint32_t, float, bits << 16) : widen_float16(bits);
 }
 
 /* Handles at most TILE_SIZE elements. `type` is BF16 or F16. The gap between two of their values is exact in float32.
@@ -132,16 +125,6 @@ INLINE void scale_dithered_differences(
         ((Int32 *)values)[i] = (bits & INT32_MIN) | (magnitude < limit_bits ? magnitude : limit_bits);
     }
 }
-
-/* Evaluates `call` for the tile at `start` of `total_count` elements. A whole tile's `count` is a compile-time constant. */
-#define CALL_FOR_TILE(start, total_count, call)           \
-    if ((total_count) - (start) >= TILE_SIZE) {           \
-        const int count = TILE_SIZE;                      \
-        call;                                             \
-    } else {                                              \
-        const int count = (int)((total_count) - (start)); \
-        call;                                             \
-    }
 
 INLINE void dither_run(
     Float32 *values, const uint8_t *data, Bytes base, double factor, const uint8_t *noise_key, ElementType type
@@ -184,57 +167,6 @@ MULTIVERSION static float encode_run(
         codes[i] = (code ^ sign) - sign;
     }
     return BIT_CAST(int32_t, float, peak_bits);
-}
-
-INLINE uint32_t is_zero(const uint8_t *array, int index, ElementType type) {
-    if (type == F64) return (((const Uint64 *)array)[index] << 1) == 0;
-    return type == F32 ? (((const Uint32 *)array)[index] << 1) == 0 : (((const Uint16 *)array)[index] & 0x7FFF) == 0;
-}
-
-/* Handles at most TILE_SIZE elements. No loop has both bytes and doubles, which would need more vector registers. */
-INLINE void scale_sums(
-    Float64 *restrict differences, uint8_t *restrict is_unchanged, const float *sums, const uint8_t *base, int count,
-    Decoding decoding, ElementType type
-) {
-    _Alignas(64) float values[TILE_SIZE], base_values[TILE_SIZE];
-    uint32_t keeps_zeros = decoding.keeps_zeros, is_non_negative = decoding.is_non_negative;
-    for (int i = 0; i < count; i++) {
-        uint32_t is_kept = (keeps_zeros & is_zero(base, i, type)) | (is_unchanged[i] != 0);
-        values[i] = BIT_CAST(uint32_t, float, BIT_CAST(float, uint32_t, sums[i]) & (is_kept - 1));
-    }
-    for (int i = 0; i < count; i++) differences[i] = values[i] * decoding.factor;
-    if (get_width(type) != 2 || !decoding.removes_dither) return;
-    for (int i = 0; i < count; i++) base_values[i] = widen_16_bits(((const Uint16 *)base)[i], type);
-    for (int i = 0; i < count; i++) {
-        double value = base_values[i] + differences[i], limit = type == BF16 ? 0x1.FEp127 : 0x1.FFCp15;
-        double rounded = copysign(round_to_16_bits(fabs(value) < limit ? fabs(value) : limit, type), value);
-        differences[i] = rounded - base_values[i], values[i] = (float)rounded;
-    }
-    for (int i = 0; i < count; i++)
-        is_unchanged[i] |= (values[i] == base_values[i]) & ~(is_non_negative & (base_values[i] < 0));
-}
-
-/* `values` is scratch memory for one float per element. The magnitude of `sums` is below 2^51. */
-MULTIVERSION void decode_run(
-    Float64 *differences, uint8_t *is_unchanged, float *values, const Int64 *sums, Bytes base, ElementType type,
-    const int8_t *signs, Decoding decoding
-) {
-    size_t total_count = base.size / get_width(type), size = get_window_size(total_count);
-    /* AVX2 cannot convert 64-bit integers. The unit in the last place of this offset is 1. */
-    uint64_t offset_bits = BIT_CAST(double, uint64_t, 0x1.8p52);
-    for (size_t i = 0; i < total_count; i++)
-        values[i] = (float)(BIT_CAST(uint64_t, double, offset_bits + (uint64_t)sums[i]) - 0x1.8p52);
-    for (size_t start = total_count - size;; start = 0) {
-        apply_hadamard(values + start, size);
-        multiply_signs(values + start, signs + start, size);
-        if (!start) break;
-    }
-    for (size_t i = 0; i < total_count; i += TILE_SIZE) {
-        const uint8_t *base_tile = base.data + i * get_width(type);
-        CALL_FOR_TILE(i, total_count, DISPATCH_FLOAT(
-            type, scale_sums, differences + i, is_unchanged + i, values + i, base_tile, count, decoding
-        ))
-    }
 }
 
 INLINE void pack_lanes(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits) {
@@ -323,33 +255,6 @@ void encode_payload(uint8_t *payload, Float64 *figures, uint8_t *scratch, const 
     }
     Bytes wide_bytes = {(const uint8_t *)wide_codes, 8 * wide_count};
     if (wide_count) pack_payload(payload, (Bytes){scratch, 4 * padded_count}, wide_bytes, encoding->code_bits);
-}
-
-INLINE uint64_t extend_sign(uint64_t value, int bit_count) {
-    uint64_t sign = (uint64_t)1 << (bit_count - 1);
-    return ((value & (2 * sign - 1)) ^ sign) - sign;
-}
-
-INLINE void unpack_lanes(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits) {
-    int field_count = LANE_BITS / code_bits;
-    size_t count = payload.size / LANE_BYTES;
-    const Uint32 *low = (const Uint32 *)payload.data;
-    const Uint16 *high = (const Uint16 *)(low + count);
-#pragma GCC ivdep
-    for (size_t i = 0; i < packed_count; i++) {
-        uint64_t lane = (uint64_t)high[i] << 32 | low[i];
-        for (int field = 0; field < field_count; field++) {
-            uint64_t code = extend_sign(lane, code_bits);
-            codes[field * packed_count + i] = code, lane = (lane - code) >> code_bits;
-        }
-    }
-    for (size_t i = packed_count; i < count; i++)
-        codes[(field_count - 1) * packed_count + i] = extend_sign((uint64_t)high[i] << 32 | low[i], LANE_BITS);
-}
-
-MULTIVERSION void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits) {
-    if (code_bits == NARROW_CODE_BITS) unpack_lanes(codes, payload, packed_count, NARROW_CODE_BITS);
-    else unpack_lanes(codes, payload, packed_count, EXTENDED_CODE_BITS);
 }
 
 /* Modulo 2^LANE_BITS. */

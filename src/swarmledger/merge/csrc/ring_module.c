@@ -6,9 +6,13 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "kernels.h"
+#include "crc.h"
 
 enum { MAX_JOB_BUFFER_COUNT = 8, SCRATCH_ALIGNMENT = 64 };
+/* Jobs with fewer bytes in their buffers keep the GIL. Those of the self-test would release it dozens of times. */
+enum { MIN_RELEASED_BYTES = 128 * 1024 };
+/* The int32 sum of this many groups' codes cannot overflow. */
+enum { MAX_GROUP_COUNT = 256 };
 
 typedef struct {
     Py_buffer buffers[MAX_JOB_BUFFER_COUNT];
@@ -16,15 +20,17 @@ typedef struct {
     double result;
     Py_ssize_t stride;
     PayloadEncoding encoding;
-    Decoding decoding;
-    size_t scratch_size;
+    PayloadDecoding decoding;
+    Py_buffer *group_buffers;
+    PyObject *output;
+    size_t scratch_size, output_size;
 } Job;
 
 /* `parse_job` returns 0 after it has set an exception. Only `run_job` is called without the GIL. */
 typedef struct {
     int (*parse_job)(PyObject *arguments, Job *job);
     void (*run_job)(Job *job, void *scratch);
-    PyObject *(*build_result)(const Job *job);
+    PyObject *(*build_result)(Job *job);
 } Kernel;
 
 static Bytes get_bytes(const Py_buffer *buffer) { return (Bytes){buffer->buf, (size_t)buffer->len}; }
@@ -34,37 +40,45 @@ static int check_arguments(int are_valid) {
     return are_valid;
 }
 
+static void release_job(Job *job) {
+    for (int i = 0; i < MAX_JOB_BUFFER_COUNT; i++) PyBuffer_Release(&job->buffers[i]);
+    for (size_t i = 0; i < job->decoding.group_count; i++) PyBuffer_Release(&job->group_buffers[i]);
+    PyMem_Free(job->group_buffers), PyMem_Free((void *)job->decoding.group_sums);
+    Py_XDECREF(job->output);
+}
+
 /* Returns the list of the results. No job runs unless all are valid. */
 static PyObject *run_jobs(PyObject *tuple, Kernel kernel) {
     if (!PyTuple_Check(tuple)) return PyErr_Format(PyExc_TypeError, "the jobs must be a tuple");
     Py_ssize_t count = PyTuple_GET_SIZE(tuple);
     Job *jobs = PyMem_Calloc(count, sizeof(Job));
     if (!jobs) return PyErr_NoMemory();
-    size_t scratch_size = 0;
+    size_t scratch_size = 0, byte_count = 0;
     int is_valid = 1;
     for (Py_ssize_t i = 0; is_valid && i < count; i++) {
         is_valid = kernel.parse_job(PyTuple_GET_ITEM(tuple, i), &jobs[i]);
         scratch_size = jobs[i].scratch_size > scratch_size ? jobs[i].scratch_size : scratch_size;
+        for (int j = 0; j < MAX_JOB_BUFFER_COUNT; j++) byte_count += jobs[i].buffers[j].len;
     }
     void *memory = is_valid ? PyMem_Malloc(scratch_size + SCRATCH_ALIGNMENT) : NULL;
     PyObject *results = memory ? PyList_New(count) : is_valid ? PyErr_NoMemory() : NULL;
     if (results) {
         void *scratch = (void *)(((uintptr_t)memory + SCRATCH_ALIGNMENT - 1) & -(uintptr_t)SCRATCH_ALIGNMENT);
-        Py_BEGIN_ALLOW_THREADS
+        PyThreadState *state = byte_count < MIN_RELEASED_BYTES ? NULL : PyEval_SaveThread();
         for (Py_ssize_t i = 0; i < count; i++) kernel.run_job(&jobs[i], scratch);
-        Py_END_ALLOW_THREADS
+        if (state) PyEval_RestoreThread(state);
     }
     for (Py_ssize_t i = 0; i < count; i++) {
         PyObject *result = results ? kernel.build_result(&jobs[i]) : NULL;
         if (result) PyList_SET_ITEM(results, i, result);
         else Py_CLEAR(results);
-        for (int j = 0; j < MAX_JOB_BUFFER_COUNT; j++) PyBuffer_Release(&jobs[i].buffers[j]);
+        release_job(&jobs[i]);
     }
     PyMem_Free(memory), PyMem_Free(jobs);
     return results;
 }
 
-static PyObject *build_none(const Job *job) { Py_RETURN_NONE; }
+static PyObject *build_none(Job *job) { Py_RETURN_NONE; }
 
 static int is_run_valid(const Py_buffer *data, const Py_buffer *base, int type) {
     return type >= 0 && type <= F16 && base->len && base->len % get_width(type) == 0 && data->len == base->len &&
@@ -81,7 +95,7 @@ static void run_measurement(Job *job, void *scratch) {
     job->result = measure_run(job->buffers[0].buf, get_bytes(&job->buffers[1]), job->type);
 }
 
-static PyObject *build_float(const Job *job) { return PyFloat_FromDouble(job->result); }
+static PyObject *build_float(Job *job) { return PyFloat_FromDouble(job->result); }
 
 static PyObject *call_measure_runs(PyObject *module, PyObject *jobs) {
     return run_jobs(jobs, (Kernel){parse_measurement, run_measurement, build_float});
@@ -176,58 +190,95 @@ static int parse_payload(PyObject *payload, Job *job) {
 /* A double holds every lane exactly. */
 static void run_lane_sum(Job *job, void *scratch) { job->result = (double)sum_lanes(get_bytes(&job->buffers[0])); }
 
-static PyObject *build_lane(const Job *job) { return PyLong_FromDouble(job->result); }
+static PyObject *build_lane(Job *job) { return PyLong_FromDouble(job->result); }
 
 static PyObject *call_sum_lanes(PyObject *module, PyObject *payloads) {
     return run_jobs(payloads, (Kernel){parse_payload, run_lane_sum, build_lane});
 }
 
-static int parse_decoding(PyObject *arguments, Job *job) {
-    Py_buffer *differences = &job->buffers[0], *is_unchanged = &job->buffers[1], *sums = &job->buffers[2];
-    Py_buffer *base = &job->buffers[3], *signs = &job->buffers[4];
-    Decoding *decoding = &job->decoding;
-    if (!PyArg_Parse(
-            arguments, "(w*w*y*y*idy*ppp)", differences, is_unchanged, sums, base, &job->type, &decoding->factor, signs,
-            &decoding->keeps_zeros, &decoding->removes_dither, &decoding->is_non_negative
-        ))
-        return 0;
-    Py_ssize_t count = base->len / get_width(job->type);
-    job->scratch_size = count * sizeof(float);
-    return check_arguments(
-        is_run_valid(base, base, job->type) && differences->len == 8 * count && is_unchanged->len == count &&
-        sums->len == 8 * count && signs->len >= count
-    );
+#ifdef HAS_AVX2_DISPATCH
+static int parse_buffer(PyObject *buffer, Job *job) { return PyArg_Parse(buffer, "y*", &job->buffers[0]); }
+
+static void run_crc(Job *job, void *scratch) { job->result = compute_crc(get_bytes(&job->buffers[0])); }
+#endif
+
+static PyObject *call_compute_crcs(PyObject *module, PyObject *buffers) {
+#ifdef HAS_AVX2_DISPATCH
+    if (__builtin_cpu_supports("pclmul")) return run_jobs(buffers, (Kernel){parse_buffer, run_crc, build_lane});
+#endif
+    Py_RETURN_NONE;
 }
+
+static int parse_group_sums(PyObject *tuple, Job *job) {
+    Py_ssize_t count = PyTuple_GET_SIZE(tuple);
+    if (!check_arguments(count > 0 && count <= MAX_GROUP_COUNT)) return 0;
+    Bytes *sums = PyMem_New(Bytes, count);
+    job->decoding.group_sums = sums, job->group_buffers = PyMem_New(Py_buffer, count);
+    if (!sums || !job->group_buffers) return !!PyErr_NoMemory();
+    for (Py_ssize_t i = 0; i < count; i++) {
+        if (!PyArg_Parse(PyTuple_GET_ITEM(tuple, i), "y*", &job->group_buffers[i])) return 0;
+        sums[job->decoding.group_count++] = get_bytes(&job->group_buffers[i]);
+        if (!check_arguments(sums[i].size == sums[0].size && sums[i].size % LANE_BYTES == 0)) return 0;
+    }
+    return 1;
+}
+
+static int is_same_run(MatrixRun run, Run other) {
+    return run.type == other.type && run.offset == other.offset && run.count == other.count && other.position >= 0;
+}
+
+static int parse_decoding(PyObject *arguments, Job *job) {
+    Py_buffer *wide_sums = job->buffers, *differences = wide_sums + 1, *is_unchanged = wide_sums + 2;
+    Py_buffer *base = wide_sums + 3, *factors = wide_sums + 4, *signs = wide_sums + 5;
+    PayloadDecoding *decoding = &job->decoding;
+    PayloadEncoding *encoding = &decoding->encoding;
+    Quantization *quantization = &decoding->quantization;
+    PyObject *group_sums, *runs, *quantized_runs;
+    if (!PyArg_Parse(
+            arguments, "(w*w*w*O!y*Sy*y*(Si)Kiipp)", wide_sums, differences, is_unchanged, &PyTuple_Type, &group_sums, base,
+            &runs, factors, signs, &quantized_runs, &quantization->code_bits, &decoding->seed, &decoding->update_count,
+            &encoding->code_bits, &encoding->has_row_flags, &decoding->removes_dither
+        ) ||
+        !parse_group_sums(group_sums, job))
+        return 0;
+    Py_ssize_t run_count = PyBytes_GET_SIZE(runs) / sizeof(MatrixRun);
+    encoding->base = base->buf, encoding->factors = factors->buf, encoding->signs = signs->buf;
+    encoding->runs = (const MatrixRun *)PyBytes_AS_STRING(runs), encoding->run_count = run_count;
+    encoding->lane_count = decoding->group_sums[0].size / LANE_BYTES;
+    quantization->runs = (const Run *)PyBytes_AS_STRING(quantized_runs), quantization->run_count = run_count;
+    int is_valid = count_lane_fields(encoding->code_bits) && base->len <= INT32_MAX && factors->len == 8 * run_count &&
+                   PyBytes_GET_SIZE(quantized_runs) == run_count * (Py_ssize_t)sizeof(Run) &&
+                   quantization->code_bits >= 2 && quantization->code_bits <= 8;
+    for (Py_ssize_t i = 0; is_valid && i < run_count; i++)
+        is_valid = is_matrix_run_valid(encoding->runs[i], base->len, signs->len) &&
+                   is_same_run(encoding->runs[i], quantization->runs[i]);
+    if (!check_arguments(is_valid)) return 0;
+    PayloadCounts counts = count_payload_items(encoding);
+    job->scratch_size = get_decoding_scratch_size(counts);
+    return check_arguments(
+               encoding->lane_count >= counts.packed_count + counts.flag_count &&
+               (size_t)wide_sums->len == 8 * (encoding->lane_count - counts.packed_count) &&
+               (!differences->len || (size_t)differences->len == 8 * counts.code_count) &&
+               (!is_unchanged->len || (size_t)is_unchanged->len == counts.code_count)
+           ) &&
+           (job->output = PyBytes_FromStringAndSize(NULL, run_count ? get_quantized_capacity(*quantization) : 0));
+}
+
+static void *get_optional_output(const Py_buffer *buffer) { return buffer->len ? buffer->buf : NULL; }
 
 static void run_decoding(Job *job, void *scratch) {
-    Py_buffer *buffers = job->buffers;
-    decode_run(
-        buffers[0].buf, buffers[1].buf, scratch, buffers[2].buf, get_bytes(&buffers[3]), job->type, buffers[4].buf,
-        job->decoding
+    job->output_size = decode_payload(
+        (uint8_t *)PyBytes_AS_STRING(job->output), job->buffers[0].buf, get_optional_output(&job->buffers[1]),
+        get_optional_output(&job->buffers[2]), scratch, &job->decoding
     );
 }
 
-static PyObject *call_decode_runs(PyObject *module, PyObject *jobs) {
-    return run_jobs(jobs, (Kernel){parse_decoding, run_decoding, build_none});
+static PyObject *build_output(Job *job) {
+    return _PyBytes_Resize(&job->output, (Py_ssize_t)job->output_size) < 0 ? NULL : Py_NewRef(job->output);
 }
 
-static PyObject *call_unpack_payload(PyObject *module, PyObject *arguments) {
-    Py_buffer payload;
-    Py_ssize_t packed_count;
-    int code_bits;
-    if (!PyArg_ParseTuple(arguments, "y*ni", &payload, &packed_count, &code_bits)) return NULL;
-    int field_count = count_lane_fields(code_bits);
-    int is_valid = check_arguments(
-        field_count && payload.len % LANE_BYTES == 0 && packed_count >= 0 && packed_count <= payload.len / LANE_BYTES
-    );
-    Py_ssize_t size = is_valid ? 8 * (payload.len / LANE_BYTES + (field_count - 1) * packed_count) : 0;
-    PyObject *result = is_valid ? PyByteArray_FromStringAndSize(NULL, size) : NULL;
-    Uint64 *codes = result ? (Uint64 *)PyByteArray_AS_STRING(result) : NULL;
-    Py_BEGIN_ALLOW_THREADS
-    if (codes) unpack_payload(codes, get_bytes(&payload), (size_t)packed_count, code_bits);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&payload);
-    return result;
+static PyObject *call_decode_payloads(PyObject *module, PyObject *jobs) {
+    return run_jobs(jobs, (Kernel){parse_decoding, run_decoding, build_output});
 }
 
 PyMethodDef ring_methods[] = {
@@ -236,7 +287,7 @@ PyMethodDef ring_methods[] = {
     {"encode_payloads", call_encode_payloads, METH_O, NULL},
     {"accumulate_payloads", call_accumulate_payloads, METH_O, NULL},
     {"sum_lanes", call_sum_lanes, METH_O, NULL},
-    {"decode_runs", call_decode_runs, METH_O, NULL},
-    {"unpack_payload", call_unpack_payload, METH_VARARGS, NULL},
+    {"compute_crcs", call_compute_crcs, METH_O, NULL},
+    {"decode_payloads", call_decode_payloads, METH_O, NULL},
     {NULL, NULL, 0, NULL},
 };

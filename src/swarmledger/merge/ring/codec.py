@@ -17,11 +17,11 @@ from swarmledger.merge import native
 from swarmledger.merge.codecs.quantized import QuantizedCodec, get_exact_layout
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunks
-from swarmledger.merge.ring import lanes, payloads, rotation, rows, vectors
+from swarmledger.merge.ring import decoding, lanes, payloads, rotation, vectors
+from swarmledger.merge.ring.decoding import PayloadDecoding
 from swarmledger.merge.ring.payloads import NON_NEGATIVE_UNIT, WITHHELD_FACTOR, PayloadEncoding
-from swarmledger.merge.ring.rotation import RunDecoding
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, create_decay_mask
-from swarmledger.merge.ring.segments import VectorRun, get_ring_layout
+from swarmledger.merge.ring.segments import RingLayout, VectorRun, get_ring_layout
 from swarmledger.merge.ring.summary import Measurement, decode_summaries, encode_summary
 from swarmledger.merge.rules import create_rule
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
@@ -95,6 +95,7 @@ class RingCodec:
         self._ring_layout = get_ring_layout(layout)
         self._exact_layout = get_exact_layout(layout)
         self._merged_codec = QuantizedCodec(layout, rule, merged_encoding, seed)
+        self._payload_sizes = _list_payload_sizes(self._ring_layout, code_bits, has_row_flags)
         self._signs = rotation.create_signs(seed, self._ring_layout.max_run_size)
 
     def measure_chunks(
@@ -183,10 +184,10 @@ class RingCodec:
     @functools.cached_property
     def payload_bytes(self) -> int:
         """The size of a masked update."""
-        return sum(map(self.get_payload_size, range(self._layout.chunk_count)))
+        return sum(self._payload_sizes)
 
     def get_payload_size(self, index: int) -> int:
-        return lanes.LANE_BYTES * (self._count_packed_lanes(index) + self._count_wide_lanes(index))
+        return self._payload_sizes[index]
 
     def combine_sums(
         self,
@@ -197,54 +198,55 @@ class RingCodec:
         scale: RingScale,
     ) -> dict[int, tuple[Buffer, Buffer]]:
         """Return each merged chunk, encoded and decoded, given the unmasked sum of each non-empty group's payloads."""
-        return run_batch(
-            {
-                index: self._decode_sums(index, sums, update_count, total_sample_count, base_chunks[index], scale)
-                for index, sums in group_sums.items()
-            }
-        )
+        jobs = {
+            index: self._create_decoding(index, sums, base_chunks[index], update_count, total_sample_count, scale)
+            for index, sums in group_sums.items()
+        }
+        codes = (native.kernels if native.is_enabled() else decoding).decode_payloads(tuple(jobs.values()))
+        pairs = zip(jobs.items(), codes, strict=True)
+        return run_batch({i: self._join_merged(i, job, item, total_sample_count, scale) for (i, job), item in pairs})
 
-    def _decode_sums(
+    def _create_decoding(
         self,
         index: int,
         group_sums: Sequence[Buffer],
+        base: Buffer,
         update_count: int,
         total_sample_count: int,
-        base: Buffer,
         scale: RingScale,
-    ) -> Steps[tuple[Buffer, Buffer]]:
+    ) -> PayloadDecoding:
         if sizes := set(map(len, group_sums)) - {self.get_payload_size(index)}:
             raise SchemaError(f"a sum of chunk {index} has {min(sizes)} bytes, expected {self.get_payload_size(index)}")
-        lane_count = self._count_packed_lanes(index)
-        sums = functools.reduce(np.add, (lanes.unpack_payload(item, lane_count, self.code_bits) for item in group_sums))
-        if sums[-1]:
-            raise WrongMaskError(f"a sum of chunk {index} is still masked: its last lane is {sums[-1]}, expected 0")
-        differences = np.empty(self._ring_layout.count_codes(index))
-        runs = self._ring_layout.matrix_runs[index]
-        non_negative_counts, zero_change_counts = np.divmod(sums[-1 - len(runs) : -1], NON_NEGATIVE_UNIT)
-        wide_sums = sums[lane_count * lanes.LANE_BITS // self.code_bits :]
-        row_flags = self._view_row_flags(index, wide_sums)
-        is_unchanged = np.zeros(len(differences), bool)
-        non_negative_runs = (non_negative_counts == update_count).tolist()
-        decodings = []
-        for run, zero_change_count, is_non_negative in zip(runs, zero_change_counts, non_negative_runs, strict=True):
-            if self._has_row_flags:
-                rows.mark_unchanged_elements(is_unchanged[run.code_range], run, row_flags[run.row_range])
-            decodings.append(
-                RunDecoding(
-                    differences[run.code_range].data,
-                    is_unchanged[run.code_range].data,
-                    sums[run.code_range].data,
-                    memoryview(base)[run.byte_range],
-                    run.element_type,
-                    scale.steps[run.segment] / total_sample_count,
-                    self._signs,
-                    keeps_zeros=not zero_change_count,
-                    removes_dither=scale.format_version >= 4,
-                    is_non_negative=is_non_negative,
-                )
-            )
-        (native.kernels if native.is_enabled() else rotation).decode_runs(tuple(decodings))
+        if last_lane := sum(map(lanes.read_last_lane, group_sums)) % 2**lanes.LANE_BITS:
+            raise WrongMaskError(f"a sum of chunk {index} is still masked: its last lane is {last_lane}, expected 0")
+        self._layout.check_chunk_size(index, base)
+        factors = [scale.steps[run.segment] / total_sample_count for run in self._ring_layout.matrix_runs[index]]
+        quantization, seed = self._merged_codec.get_merged_quantization(index)
+        return PayloadDecoding(
+            bytearray(8 * _count_wide_lanes(self._ring_layout, index, self._has_row_flags)),
+            bytearray(),
+            # Only the flags of int2 mark unchanged elements.
+            native.allocate_buffer(self._ring_layout.count_codes(index) if quantization.code_bits == 2 else 0),
+            tuple(group_sums),
+            base,
+            self._ring_layout.run_tables[index],
+            array("d", factors).tobytes(),
+            self._signs,
+            quantization,
+            seed,
+            update_count,
+            self.code_bits,
+            self._has_row_flags,
+            removes_dither=scale.format_version >= 4,
+        )
+
+    def _join_merged(
+        self, index: int, job: PayloadDecoding, codes: bytes, total_sample_count: int, scale: RingScale
+    ) -> Steps[tuple[Buffer, Buffer]]:
+        """Merge the chunk's other tensors, and join them with the `codes` of its matrices."""
+        base, update_count, wide_sums = job.base, job.update_count, np.frombuffer(job.wide_sums, np.int64)
+        run_flags = wide_sums[-1 - len(self._ring_layout.matrix_runs[index]) : -1].tolist()
+        non_negative_runs = [flag // NON_NEGATIVE_UNIT == update_count for flag in run_flags]
         exact = []
         for vector_run in self._ring_layout.vector_runs[index]:
             run_sums = wide_sums[vector_run.lane_range]
@@ -259,9 +261,8 @@ class RingCodec:
                     run_sums, run_base, factor, update_count if scale.format_version >= 4 else None
                 )
             exact.append(merged.tobytes())
-        return self._merged_codec.encode_merged(
-            index, b"".join(exact), differences, non_negative_runs, is_unchanged, base
-        )
+        is_unchanged = np.frombuffer(job.is_unchanged, bool)
+        return self._merged_codec.encode_merged(index, b"".join(exact), codes, non_negative_runs, is_unchanged, base)
 
     def _compute_weight(self, sample_count: int, distance: float) -> float:
         clip_factor = self._rule.compute_scale(distance)
@@ -270,20 +271,14 @@ class RingCodec:
     def _count_packed_lanes(self, index: int) -> int:
         return lanes.count_packed_lanes(self._ring_layout.count_codes(index), self.code_bits)
 
-    def _count_wide_lanes(self, index: int) -> int:
-        row_count = self._ring_layout.count_rows(index) if self._has_row_flags else 0
-        return self._ring_layout.count_wide_lanes(index) + row_count + len(self._ring_layout.matrix_runs[index]) + 1
-
-    def _view_row_flags(self, index: int, wide_codes: NDArray[np.int64]) -> NDArray[np.int64]:
-        """The view is empty if the round has none."""
-        return wide_codes[self._ring_layout.count_wide_lanes(index) : -1 - len(self._ring_layout.matrix_runs[index])]
-
     def _validate_chunk(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, matrix_energy: float
     ) -> float:
         """Return the chunk's squared distance, given that of its matrices."""
-        exact, exact_base = (self._exact_layout.extract_exact_part(index, data) for data in (chunk, base))
-        exact_distance = compute_squared_distance(self._exact_layout, index, exact, exact_base) if exact else 0.0
+        exact_distance = 0.0
+        if self._ring_layout.vector_runs[index]:
+            exact, exact_base = (self._exact_layout.extract_exact_part(index, data) for data in (chunk, base))
+            exact_distance = compute_squared_distance(self._exact_layout, index, exact, exact_base)
         return check_encoded_update(self._layout, index, chunk, sample_count, matrix_energy + exact_distance)
 
     def _measure_vectors(
@@ -330,6 +325,18 @@ class RingCodec:
                 factor = weight / scale.vector_steps[run.vector]
                 wide_codes[run.lane_range] = vectors.encode_floats(vector_differences[run.vector], factor)
         return wide_codes
+
+
+def _count_wide_lanes(layout: RingLayout, index: int, has_row_flags: bool) -> int:
+    row_count = layout.count_rows(index) if has_row_flags else 0
+    return layout.count_wide_lanes(index) + row_count + len(layout.matrix_runs[index]) + 1
+
+
+@functools.lru_cache(maxsize=8)
+def _list_payload_sizes(layout: RingLayout, code_bits: int, has_row_flags: bool) -> list[int]:
+    indices = range(len(layout.matrix_runs))
+    packed_counts = [lanes.count_packed_lanes(layout.count_codes(index), code_bits) for index in indices]
+    return [lanes.LANE_BYTES * (packed_counts[i] + _count_wide_lanes(layout, i, has_row_flags)) for i in indices]
 
 
 def _merge_index_run(

@@ -46,6 +46,11 @@ def sum_lanes(payloads: Sequence[Buffer]) -> list[int]:
     return [int(_decode_lanes(payload).sum()) % 2**LANE_BITS for payload in payloads]
 
 
+def read_last_lane(payload: Buffer) -> int:
+    low_end = 4 * len(payload) // LANE_BYTES
+    return int.from_bytes(payload[low_end - 4 : low_end], "little") | int.from_bytes(payload[-2:], "little") << 32
+
+
 def subtract_payload(total: bytearray | memoryview, term: Buffer) -> None:
     _accumulate_payloads([(total, term)], -1)
 
@@ -74,8 +79,6 @@ def write_lanes(payload: bytearray, first_lane: int, lanes: NDArray[np.int64]) -
 
 def unpack_payload(payload: Buffer, packed_lane_count: int, code_bits: int) -> NDArray[np.int64]:
     """Return the padded codes followed by the wide codes."""
-    if native.is_enabled():
-        return np.frombuffer(native.kernels.unpack_payload(payload, packed_lane_count, code_bits), np.int64)
     lanes = _decode_lanes(payload)
     packed, fields = lanes[:packed_lane_count], []
     for _ in range(LANE_BITS // code_bits):

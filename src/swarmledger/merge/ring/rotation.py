@@ -1,4 +1,4 @@
-"""The kernels for the runs of matrices, in NumPy. csrc/ring_module.c has those that take a tuple of `runs`.
+"""The kernels for the runs of matrices, in NumPy. csrc/ring_module.c has `measure_runs` and `sample_runs`.
 
 The rotation of hadamard.py makes the codes nearly Gaussian, so their peak is a small multiple of their RMS.
 """

@@ -10,8 +10,6 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from swarmledger.merge.ring.lanes import LANE_BITS
-from swarmledger.merge.ring.rotation import find_row_starts
-from swarmledger.merge.ring.segments import MatrixRun
 
 _LANE_MASK = (1 << LANE_BITS) - 1
 
@@ -23,8 +21,9 @@ def encode_row_flags(is_row_changed: NDArray[np.bool], run_digest: bytes, flag_k
     return np.where(is_row_changed, np.frombuffer(random_bytes, "<i8") & _LANE_MASK, 0)
 
 
-def mark_unchanged_elements(is_unchanged: NDArray[np.bool], run: MatrixRun, flag_sums: NDArray[np.int64]) -> None:
+def mark_unchanged_elements(
+    is_unchanged: NDArray[np.bool], row_starts: NDArray[np.int64], flag_sums: NDArray[np.int64]
+) -> None:
     """`is_unchanged` must be False everywhere. The flags of a changed row sum to 0 with probability 2^-48."""
     if (is_row_unchanged := flag_sums & _LANE_MASK == 0).any():
-        row_starts = find_row_starts(len(is_unchanged), run.row_size, run.first_column)
         is_unchanged[:] = np.repeat(is_row_unchanged, np.diff(row_starts, append=len(is_unchanged)))

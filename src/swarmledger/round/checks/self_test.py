@@ -24,7 +24,7 @@ from swarmledger.merge.codecs.batch_merger import MergeBatch, MergedBatch
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk, hash_chunks
 from swarmledger.merge.ring.codec import RingCodec
-from swarmledger.merge.ring.lanes import add_payload
+from swarmledger.merge.ring.lanes import add_payloads
 from swarmledger.merge.ring.scale import RingScale
 from swarmledger.merge.ring.segments import get_ring_layout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, TensorSpec
@@ -224,21 +224,29 @@ def _merge_plain_updates(case: _Case) -> _Stages:
     yield [chunk for _, chunk in _merge_inputs(_create_update_codecs(case)[0], _list_merge_inputs(encoded))]
 
 
-def _merge_masked_updates(code_bits: int) -> _Stages:
-    layout, (bases, *updates) = _create_models()
+@functools.cache
+def _create_masked_round(code_bits: int) -> tuple[RingCodec, RingScale, list[Mask], Codec]:
+    """The last result decodes the merged chunks."""
+    layout = _create_models()[0]
     ring_layout = get_ring_layout(layout)
     codec = RingCodec(layout, "mean", None, b"seed", code_bits)
     steps, vector_steps = [0.25] * ring_layout.segment_count, [2.0**-40] * ring_layout.vector_count
     scale = RingScale(code_bits, steps, vector_steps, format_version=5)
     masks = [Mask(hashlib.sha256(bytes(count)).digest(), True) for count in _SAMPLE_COUNTS]
+    return codec, scale, masks, create_codec(layout, codec.merged_encoding, "mean", None, b"")
+
+
+def _merge_masked_updates(code_bits: int) -> _Stages:
+    bases, *updates = _create_models()[1]
+    codec, scale, masks, decoder = _create_masked_round(code_bits)
     sums = {index: bytearray(codec.get_payload_size(index)) for index in bases}
     squared_distance = 0.0
     for update, count in zip(updates, _SAMPLE_COUNTS, strict=True):
-        for index, chunk in codec.measure_chunks(update, bases, count, scale).items():
-            assert chunk.payload is not None
-            apply_checksums([chunk.payload])
-            add_payload(sums[index], chunk.payload)
-            squared_distance += chunk.squared_distance
+        chunks = codec.measure_chunks(update, bases, count, scale).values()
+        payloads = [chunk.payload or bytearray() for chunk in chunks]
+        apply_checksums(payloads)
+        add_payloads(zip(sums.values(), payloads, strict=True))
+        squared_distance += sum(chunk.squared_distance for chunk in chunks)
     apply_masks(sums, masks)
     # A wrong keystream would cancel in the merged model.
     yield [*sums.values(), _encode_distance(squared_distance)]
@@ -247,7 +255,6 @@ def _merge_masked_updates(code_bits: int) -> _Stages:
     merged = codec.combine_sums(
         {index: [sums[index]] for index in sums}, bases, len(updates), sum(_SAMPLE_COUNTS), scale
     )
-    decoder = create_codec(layout, codec.merged_encoding, "mean", None, b"")
     yield [chunk if chunk == decoder.decode_merged(i, data, bases[i]) else b"" for i, (data, chunk) in merged.items()]
 
 

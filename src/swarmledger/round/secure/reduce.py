@@ -71,6 +71,8 @@ class MaskedReducer:
         """The owned chunks whose masked sums this peer computes from the updates."""
         self._masks: list[Mask] = []
         self._has_wrong_masks = False
+        self._kept_input_counts: list[int] = []
+        """The chunk count of each listed update after the last search of `free_inputs`, which every step calls."""
         self._decided_holders: dict[int, list[Key]] | None = None
         sum_ids = [self.masked_sum_id, *merge.sum_ids.values()]
         masked_round.inputs.set_merge_objects(self.listed_sites, sum_ids, merge.difference.chunks)
@@ -86,10 +88,13 @@ class MaskedReducer:
         """Free the updates' chunks that are in a file, once no other list can need them. Return whether any was."""
         if self._decided_holders is None or self._added_chunks or not self.has_masked_sums:
             return False
-        updates = map(self._round.inputs.get_chunks, self.listed_sites)
+        updates = [*map(self._round.inputs.get_chunks, self.listed_sites)]
+        if self._kept_input_counts == [chunks.chunk_count for chunks in updates]:
+            return False
         spilled = [(chunks, chunks.list_spilled_indices(self.merge.summed_chunks)) for chunks in updates]
         for chunks, indices in spilled:
             chunks.remove_chunks(indices)
+        self._kept_input_counts = [chunks.chunk_count for chunks in updates]
         return any(indices for _, indices in spilled)
 
     def set_assignment(self, assignment: Assignment) -> None:

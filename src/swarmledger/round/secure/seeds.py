@@ -54,6 +54,7 @@ class SeedExchange:
         self._client = client
         self._create_job = context.create_job
         self._own_shares: dict[bytes, list[ShareVector]] = {}
+        self._release: Release = {}
         self._jobs: dict[bytes, Job] = {}
         self._changed = Signal()
 
@@ -128,12 +129,12 @@ class SeedExchange:
         return {update.signer: compute_masked_id(update.update_id, decided.scale) for update in updates}
 
     def _create_release(self, decided: MaskedList) -> Release:
+        """Every member of the group requests it. A round has one decided list, and a held vector never changes."""
         sites = self._list_sites(decided)
-        return {
-            site: list(self._keyring.select_release(sites, site, self.held[object_id]))
-            for site, object_id in sites.items()
-            if object_id in self.held
-        }
+        for site, object_id in sites.items():
+            if site not in self._release and object_id in self.held:
+                self._release[site] = list(self._keyring.select_release(sites, site, self.held[object_id]))
+        return dict(self._release)
 
     async def _fetch_release(self, holder: Key, decided: MaskedList) -> Release:
         if holder == self._key:
