@@ -125,8 +125,8 @@ def run_campaign(name: str, base_port: int, *, path: Path, fault_count: int, see
     kinds += MASKED_BIT_FLIP_KINDS if "secure_aggregation = true" in study.lines else ()
     with _run_peers(path / name, study, workload, base_port) as sites:
         campaign = Campaign(sites, workload, generator)
-        # A member with a wrong kernel owns no chunks for many rounds, and a wrong mask costs several timeouts.
-        kinds = [kind for kind in kinds for _ in range(1 if kind in (*WRONG_KERNEL_KINDS, "mask") else 4)]
+        # A member with a wrong kernel owns no chunks for many rounds.
+        kinds = [kind for kind in kinds for _ in range(1 if kind in WRONG_KERNEL_KINDS else 4)]
         generator.shuffle(kinds)
         for kind in itertools.takewhile(lambda _: campaign.counters["faults"] < fault_count, itertools.cycle(kinds)):
             campaign.inject_fault(kind)

@@ -21,6 +21,7 @@ from swarmledger.peer.view import create_view
 from swarmledger.planning.mismatches import MismatchHandler
 from swarmledger.round.checks import self_test
 from swarmledger.round.reduce import PlainReducer
+from swarmledger.round.secure.update import MaskedUpdate
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
@@ -111,14 +112,50 @@ def test_bit_flip_in_each_stage_changes_no_model(study_name):
     assert_scenario_passes(run_scenario, parameter_count=2000, **STUDIES[study_name])
 
 
-def test_bit_flip_in_a_mask_makes_the_sum_unrecoverable():
+@pytest.mark.parametrize("founder_count", [5, 7])
+def test_bit_flip_in_a_mask_loses_no_secure_round(founder_count):
+    """With 7 members, the pair masks are stored before the upload."""
+
     async def run_scenario(study):
         await wait_for_full_round(study)
+        for site in study.sites:
+            # A site that has had a mismatch compares all its masks with OpenSSL's, so each gets one flip.
+            with inject_compute_fault("mask", site):
+                await wait_until(study, lambda site=site: not is_fault_pending("mask", site), "the flip")
+            await wait_for_more_rounds(study, 1)
+            assert not study.checker.counters["excluded as sum_unrecoverable"]
+        await wait_for_full_round(study)
+        assert list_faulty_names(study) == {site.name for site in study.sites}
+
+    assert_scenario_passes(run_scenario, founder_count, parameter_count=2000, secure_aggregation=True)
+
+
+def test_bit_flip_between_the_encoding_and_the_masks_loses_no_secure_round():
+    async def run_scenario(study):
+        def flip_and_store(masked, payloads):
+            if get_current_process() is site.process and 0 in payloads:
+                MaskedUpdate.store_payloads = store_payloads
+                payloads[0][5] ^= 4
+            store_payloads(masked, payloads)
+
+        await wait_for_full_round(study)
+        site, store_payloads, MaskedUpdate.store_payloads = study.sites[1], MaskedUpdate.store_payloads, flip_and_store
+        await wait_for_more_rounds(study, 3)
+        assert all(entry.updates for entry in study.checker.entries.values())
+        assert_only_site_is_named(study, site)
+
+    assert_scenario_passes(run_scenario, parameter_count=2000, **STUDIES["secure"])
+
+
+@pytest.mark.skipif(not native.HAS_BATCH_KERNELS, reason="needs the native mask kernel")
+def test_mask_that_is_wrong_in_both_runs_makes_the_sum_unrecoverable():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        corrupt_masks(study.sites[1], wrong_indices := [6])
         while not study.checker.counters["excluded as sum_unrecoverable"]:
-            # A new scale replaces the flipped upload.
             assert study.checker.state.round < 6
-            with inject_compute_fault("mask", study.sites[1]):
-                await wait_for_more_rounds(study, 1)
+            await wait_for_more_rounds(study, 1)
+        wrong_indices.clear()
         await wait_for_full_round(study)
 
     assert_scenario_passes(run_scenario, parameter_count=2000, **STUDIES["secure"])

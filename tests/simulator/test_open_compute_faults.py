@@ -2,10 +2,9 @@
 
 import pytest
 
-from simulator.compute_faults import inject_compute_fault
 from swarmledger.peer import submission
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_full_round, wait_for_more_rounds
-from tests.simulator.test_checked_merges import STUDIES, corrupt_sums
+from tests.simulator.test_checked_merges import corrupt_sums
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no second member recomputes an owner's chunks")
@@ -34,15 +33,3 @@ def test_bit_flip_in_a_sample_count_changes_no_model(monkeypatch):
         await wait_for_more_rounds(study, 2)
 
     assert_scenario_passes(run_scenario, 4)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member can check another's mask before the sum")
-def test_bit_flip_in_a_mask_loses_no_secure_round():
-    async def run_scenario(study):
-        await wait_for_full_round(study)
-        for _ in range(5):
-            with inject_compute_fault("mask", study.sites[1]):
-                await wait_for_more_rounds(study, 1)
-            assert not study.checker.counters["excluded as sum_unrecoverable"]
-
-    assert_scenario_passes(run_scenario, parameter_count=2000, **STUDIES["secure"])

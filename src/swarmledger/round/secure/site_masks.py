@@ -1,5 +1,6 @@
 """The masks that a site adds to its update, and their check."""
 
+import contextlib
 import functools
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -8,8 +9,9 @@ from swarmledger.ledger.signing import Key
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.seeds import Keyring, Mask
 from swarmledger.merge import native
-from swarmledger.merge.ring.lanes import add_payloads
-from swarmledger.round.checks.health import KernelHealth
+from swarmledger.merge.manifest import hash_chunks
+from swarmledger.merge.ring.lanes import LANE_BITS, add_payloads, sum_lanes
+from swarmledger.round.checks.health import KernelHealth, MismatchError
 from swarmledger.round.secure.masks import apply_library_masks, apply_masks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.scratch import Scratch
@@ -20,10 +22,15 @@ from swarmledger.tuning import WORK_BATCH_BYTES
 _MAX_UNSTORED_MASK_COUNT = 4
 
 
-class MaskCheck:
-    """Compares a site's masks with OpenSSL's, because a wrong one spoils the sum without showing whose it was.
+class WrongLaneSumError(MismatchError):
+    """A lane of a batch differs from the sum of its payload and its masks. The payloads must be computed again."""
 
-    That doubles their cost, so it covers only the last chunk, unless the masks are suspect: from an unrecoverable sum
+
+class MaskCheck:
+    """Checks a site's masks, because a wrong one spoils the sum without showing whose it was.
+
+    A second run gives the sum of the masks' lanes, which detects a transient fault. OpenSSL's masks detect a wrong
+    kernel. They are slower, so they cover only the last chunk, unless the masks are suspect: from an unrecoverable sum
     until the next merge, and from a mismatch of this process until it ends.
     """
 
@@ -35,8 +42,11 @@ class MaskCheck:
         merged_ids = {update.update_id for update in history.last_updates}
         self._follows_lost_sum = decided is not None and any(u.update_id not in merged_ids for u in decided.updates)
 
-    def add_masks(self, payloads: Mapping[int, bytearray], masks: Sequence[Mask]) -> None:
-        """Change `payloads` in place, or raise MismatchError. Safe to call from several threads."""
+    def add_masks(self, payloads: Mapping[int, bytearray], masks: Sequence[Mask]) -> int:
+        """Change `payloads` in place, or raise MismatchError. Safe to call from several threads.
+
+        Return the second run's sum of all lanes of the masks, for `verify_lanes`.
+        """
         health = self._health
         is_suspect = self._follows_lost_sum or health.has_mismatch or self._key in health.recorded_rounds
         originals = {index: bytes(data) for index, data in payloads.items() if is_suspect or index == self._last_index}
@@ -52,6 +62,18 @@ class MaskCheck:
                 health.record_mismatch(cause)
                 payloads[index][:] = original
                 apply_masks({index: payloads[index]}, masks)
+        # The chunks of one size share a buffer, which stays in the processor's cache.
+        totals = {size: bytearray(size) for size in set(map(len, payloads.values()))}
+        apply_masks({index: totals[len(payload)] for index, payload in payloads.items()}, masks)
+        return sum(sum_lanes([*totals.values()]))
+
+    def verify_lanes(self, payloads: Mapping[int, bytearray], expected_sum: int) -> list[int]:
+        """Return the `sum_lanes` of `payloads`, or raise WrongLaneSumError unless these add up to `expected_sum`."""
+        lane_sums = sum_lanes([*payloads.values()])
+        if (sum(lane_sums) - expected_sum) % 2**LANE_BITS:
+            self._health.record_mismatch(cause := f"two computations of the masked chunks {sorted(payloads)} differ")
+            raise WrongLaneSumError(cause)
+        return lane_sums
 
 
 class PairMasks:
@@ -65,6 +87,8 @@ class PairMasks:
         self.scratch = scratch
         self._masks = keyring.list_pair_masks()
         self._chunks = ChunkSet(scratch)
+        self._lane_sums: dict[int, int] = {}
+        """Of the stored chunks."""
         self._used_indices: set[int] = set()
         self._ring = ring
 
@@ -80,19 +104,30 @@ class PairMasks:
         for end in range(ring.chunk_count, 0, -batch_size):
             await runtime.run_blocking(functools.partial(self._store_masks, range(max(0, end - batch_size), end)))
 
-    def add_masks(self, payloads: Mapping[int, bytearray], self_mask: Mask) -> None:
-        """Safe to call from several threads. A sum that was stored for codes of another size is discarded."""
+    def add_masks(self, payloads: Mapping[int, bytearray], self_mask: Mask, lane_sum: int) -> list[bytes]:
+        """Return the digests of the masked payloads, whose lanes added up to `lane_sum`, or raise MismatchError.
+
+        Safe to call from several threads. A sum that was stored for codes of another size is discarded.
+        """
         self._used_indices.update(payloads)
         taken = {index: self._chunks.take_chunk(index) for index in payloads}
         stored = {index: chunk for index, chunk in taken.items() if chunk and len(chunk.data) == len(payloads[index])}
         if stored:
             add_payloads((payloads[index], chunk.data) for index, chunk in stored.items())
-            self._check.add_masks({index: payloads[index] for index in stored}, [self_mask])
+            lane_sum += sum(self._lane_sums[index] for index in stored)
+            lane_sum += self._check.add_masks({index: payloads[index] for index in stored}, [self_mask])
         if remaining := {index: payload for index, payload in payloads.items() if index not in stored}:
-            self._check.add_masks(remaining, [*self._masks, self_mask])
+            lane_sum += self._check.add_masks(remaining, [*self._masks, self_mask])
+        # The digests come first, so that the check or the owner detects a change at any time.
+        digests = hash_chunks([*payloads.values()])
+        self._check.verify_lanes(payloads, lane_sum)
+        return digests
 
     def _store_masks(self, indices: Iterable[int]) -> None:
+        """The upload computes the masks of a batch that fails its check."""
         get_size = self._ring.narrowest_codec.get_payload_size
         payloads = {index: bytearray(get_size(index)) for index in indices if index not in self._used_indices}
-        self._check.add_masks(payloads, self._masks)
-        self._chunks.store_chunks({index: EncodedChunk(payload, b"") for index, payload in payloads.items()})
+        with contextlib.suppress(WrongLaneSumError):
+            lane_sums = self._check.verify_lanes(payloads, self._check.add_masks(payloads, self._masks))
+            self._lane_sums.update(zip(payloads, lane_sums, strict=True))
+            self._chunks.store_chunks({index: EncodedChunk(payload, b"") for index, payload in payloads.items()})

@@ -23,6 +23,7 @@ from swarmledger.merge import delta
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import LaneSecrets
+from swarmledger.merge.ring.lanes import read_last_lane, sum_lanes
 from swarmledger.merge.ring.scale import RingScale
 from swarmledger.merge.ring.segments import get_ring_layout
 from swarmledger.merge.ring.summary import Measurement
@@ -33,7 +34,7 @@ from swarmledger.round.checks.stage import ComputedChunk, StageCheck
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.seeds import SeedExchange
 from swarmledger.round.secure.served_chunks import ServedChunks
-from swarmledger.round.secure.site_masks import PairMasks
+from swarmledger.round.secure.site_masks import PairMasks, WrongLaneSumError
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import ChunkFigures, Submission, SubmittedChunks, UpdateRequest
 from swarmledger.runtime.pipeline import run_pipeline
@@ -41,6 +42,8 @@ from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.storage.ranges import choose_batch_bytes
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
 from swarmledger.transfer.chunks import EncodedChunk
+
+_MAX_MASKING_ATTEMPT_COUNT = 3
 
 
 class _ChunkDetails(NamedTuple):
@@ -74,9 +77,11 @@ class MaskedUpdate:
         self._pair_masks = pair_masks
 
     def store_payloads(self, payloads: Mapping[int, bytearray]) -> None:
-        """Mask `payloads` in place, and add them to `chunks`. Safe to call from several threads."""
-        self._pair_masks.add_masks(payloads, self._self_mask)
-        digests = dict(zip(payloads, hash_chunks([*payloads.values()]), strict=True))
+        """Mask `payloads` in place and add them to `chunks`, or raise MismatchError. Safe in several threads."""
+        # A checksum is the sum of the other lanes, so it also shows a change since the encoding's two runs.
+        unmasked = [*payloads.values()]
+        lane_sum = 2 * sum(map(read_last_lane, unmasked)) if self.has_checksums else sum(sum_lanes(unmasked))
+        digests = dict(zip(payloads, self._pair_masks.add_masks(payloads, self._self_mask, lane_sum), strict=True))
         self.chunks.store_chunks({index: EncodedChunk(data, digests[index]) for index, data in payloads.items()})
 
 
@@ -232,12 +237,18 @@ class StagedSubmission(Submission):
             return results
 
         check = self._check if masked is None else self._masking_checks[codec.code_bits]
-        results = check.compute_chunks(base, chunks, compute_payloads, self._layout.chunk_count - 1, verify_inputs)
-        if masked is not None:
-            # A new scale or another submission releases the masked chunks, but this submission continues.
-            with contextlib.suppress(ScratchReleasedError):
-                masked.store_payloads({index: cast(bytearray, item.chunk.data) for index, item in results.items()})
-        return {index: item.details for index, item in results.items()}
+        for _ in range(_MAX_MASKING_ATTEMPT_COUNT):
+            results = check.compute_chunks(base, chunks, compute_payloads, self._layout.chunk_count - 1, verify_inputs)
+            try:
+                # A new scale or another submission releases the masked chunks, but this submission continues.
+                with contextlib.suppress(ScratchReleasedError):
+                    if masked is not None:
+                        masked.store_payloads({i: cast(bytearray, item.chunk.data) for i, item in results.items()})
+            except WrongLaneSumError as error:
+                cause = str(error)
+            else:
+                return {index: item.details for index, item in results.items()}
+        raise self._health.record_fault(cause)
 
     def _record_privacy_figures(self, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer]) -> None:
         """No merged value is computed from these, so they are computed once."""
