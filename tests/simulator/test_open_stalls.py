@@ -15,6 +15,7 @@ from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.published_models import get_published_model, publish_model
 from swarmledger.peer.queries import get_latest_round
+from swarmledger.peer.statistics import wait_for_total
 from swarmledger.peer.submission import submit_update
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.storage.vote_witness import WitnessDirectory
@@ -156,7 +157,6 @@ def test_removal_is_applied_although_a_majority_needs_several_intervals_for_a_mo
     assert_scenario_passes(run_scenario, 5, 0, PARAMETER_COUNT, outbound_only_indices=(2, 3, 4), min_updates=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished study counts as caught up at its start")
 def test_returning_member_of_a_finished_study_does_not_deny_a_published_model():
     async def run_scenario(study):
         publisher, _, site = study.sites
@@ -172,12 +172,12 @@ def test_returning_member_of_a_finished_study_does_not_deny_a_published_model():
         isolate_site(study, site)
         study.start_site(site)
         await asyncio.sleep(1)
-        assert await send_request(study, site, get_published_model, "baseline") != {"state": "not_found"}
+        assert await send_request(study, site, get_published_model, "baseline") == {"state": "recovering"}
+        assert await send_request(study, site, wait_for_total, "counts", 0) == {"state": "recovering"}
 
     assert_scenario_passes(run_scenario, 3, max_rounds=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own log ends with its removal")
 def test_readmitted_evaluator_is_not_refused_as_a_non_member_before_it_has_caught_up():
     async def run_scenario(study):
         members, evaluator = await admit_evaluator(study)
@@ -190,6 +190,6 @@ def test_readmitted_evaluator_is_not_refused_as_a_non_member_before_it_has_caugh
         isolate_site(study, evaluator)
         study.start_site(evaluator)
         await asyncio.sleep(1)
-        assert await send_request(study, evaluator, submit_evaluation, 1, 40, {"auc": 0.6}) != {"state": "not_member"}
+        assert await send_request(study, evaluator, submit_evaluation, 1, 40, {"auc": 0.6}) == {"state": "recovering"}
 
     assert_scenario_passes(run_scenario, 3, joiner_count=1)

@@ -19,7 +19,7 @@ from swarmledger.peer.queries import (
     refuse_if_forked,
     require_admission,
     require_history,
-    require_known_end,
+    require_known_decisions,
     require_membership,
     require_recovery,
     wait_for_leader_log,
@@ -53,7 +53,7 @@ async def submit_model_operation(peer: Peer, operation: ModelOperation) -> Publi
 async def get_published_model(peer: Peer, name: str) -> PublishedModel:
     refuse_if_forked(peer)
     if find_published_model(peer.history.state.command_state.published_models, name) is None:
-        require_known_end(peer)
+        await require_known_decisions(peer)
         await wait_for_leader_log(peer)
     if (model := find_published_model(peer.history.state.command_state.published_models, name)) is None:
         raise RequestError("not_found", f"no model is published as {name!r}")
@@ -65,6 +65,9 @@ async def _check_request(peer: Peer, operation: ModelOperation) -> None:
         raise RequestError("bad_request", "a consortium has no models; use a study's directory, SITE_DIR/studies/NAME")
     refuse_unnoised_values(peer, "published models and their scores")
     require_recovery(peer)
+    models = peer.history.state.command_state.published_models
+    if not isinstance(operation, PublishModel) and find_published_model(models, operation.name) is None:
+        await require_known_decisions(peer)
     await wait_for_leader_log(peer)
     _check_operation(peer, operation)
     await _check_publishing_site(peer, operation)

@@ -54,6 +54,18 @@ def require_known_end(peer: Peer) -> None:
         require_recovery(peer)
 
 
+async def require_known_decisions(peer: Peer) -> None:
+    """The same as `require_known_end`, before an answer that a decision after the finish could contradict.
+
+    A finished study counts as recovered without a majority, but may have committed decisions in this peer's absence.
+    """
+    require_known_end(peer)
+    history, replica = peer.history, peer.replica
+    if history.state.is_finished and not (history.has_left(peer.key) or peer.consortium.is_disconnected(peer.key)):
+        if not await peer.stepper.wait_until(lambda: replica.quorum.has_caught_up, replica.detector.timeout_seconds):
+            raise RequestError("recovering", "this peer has not caught up with a majority of the members")
+
+
 def is_log_confirmed(peer: Peer) -> bool:
     """Return whether this peer has every command that was committed before its start."""
     return peer.replica.log_confirmed_at > -math.inf
@@ -145,6 +157,10 @@ def require_membership(peer: Peer) -> None:
     if peer.key not in peer.history.state.members:
         require_known_end(peer)
         if peer.key in peer.history.state.former_evaluators:
+            # Unlike a member, an evaluator can be readmitted while it is offline.
+            if not peer.replica.quorum.has_caught_up and peer.replica.removal_confirmed_at is None:
+                message = f"the members had removed the evaluator {peer.config.name!r}, and none has confirmed that"
+                raise RequestError("recovering", f"{message} since this peer's start")
             raise RequestError("not_member", f"the members have removed the evaluator {peer.config.name!r}")
         message = f"{peer.config.name!r} is not a member of round {peer.history.state.round + 1}"
         raise RequestError("not_member", message)

@@ -37,7 +37,7 @@ from swarmledger.peer.queries import (
     refuse_if_forked,
     require_admission,
     require_history,
-    require_known_end,
+    require_known_decisions,
     require_membership,
     require_recovery,
     wait_for_leader_log,
@@ -72,13 +72,14 @@ async def wait_for_total(peer: Peer, name: str, wait_seconds: float) -> dict[str
 
     _refuse_consortium(peer)
     if not await peer.stepper.wait_until(has_ended, wait_seconds):
+        refuse_if_forked(peer)
+        await require_known_decisions(peer)
         await wait_for_leader_log(peer)
     refuse_if_forked(peer)
     if (statistic := _find_committed_statistic(peer, name)) is not None and statistic.total:
         return describe_statistic(statistic)
     if statistic is not None and statistic.failure is not None:
         raise RequestError("abandoned", describe_missing_total(statistic, name))
-    require_known_end(peer)
     require_admission(peer)
     raise RequestError("not_released", describe_missing_total(statistic, name))
 
