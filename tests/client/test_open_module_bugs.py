@@ -116,6 +116,19 @@ def test_save_model_of_a_sharded_model_leaks_no_descriptors(tmp_path):
 
 @pytest.mark.slow
 @REQUIRES_FSDP2
+def test_save_model_keeps_no_reference_to_a_sharded_model(tmp_path):
+    script = """
+import gc
+from swarmledger.torch.shards import ShardGroup
+
+gc.collect()
+print(sum(type(item) is ShardGroup for item in gc.get_objects()))
+"""
+    assert run_ranks(tmp_path, SHARDED_SCRIPT + script).stdout.split()[-1] == "0"
+
+
+@pytest.mark.slow
+@REQUIRES_FSDP2
 def test_sharded_model_raises_no_attribute_error_with_the_dtensor_of_pytorch_2_4(tmp_path):
     script = "import torch.distributed.tensor\ndel torch.distributed.tensor.DTensor.__create_chunk_list__\n"
     assert "needs PyTorch 2.6 or later" in run_ranks(tmp_path, script + SHARDED_SCRIPT).stderr

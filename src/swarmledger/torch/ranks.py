@@ -26,7 +26,7 @@ Result = TypeVar("Result")
 
 _open_groups: "list[tuple[int, weakref.ref[RankGroup], weakref.ref[Any]]]" = []
 """The ID of the process that has created each process group, its owner, and the group."""
-_shared_groups: "weakref.WeakKeyDictionary[Any, RankGroup]" = weakref.WeakKeyDictionary()
+_shared_groups: "weakref.WeakKeyDictionary[Any, weakref.ref[Any]]" = weakref.WeakKeyDictionary()
 """By the default process group, which a script may replace."""
 
 
@@ -41,11 +41,11 @@ class _Call(NamedTuple):
 class RankGroup:
     """The ranks of the default process group at construction, or this process alone."""
 
-    def __init__(self, is_enabled: bool = True) -> None:
+    def __init__(self, is_enabled: bool = True, is_shared: bool = False) -> None:
         is_distributed = is_enabled and _is_distributed()
         self.rank = distributed.get_rank() if is_distributed else 0
         self.count = distributed.get_world_size() if is_distributed else 1
-        self._group = distributed.new_group(backend="gloo", timeout=_GROUP_TIMEOUT) if is_distributed else None
+        self._group = _get_group(is_shared) if is_distributed else None
         self.collective_functions: dict[str, Callable[..., Any]] = {}
         self._is_alone = False
         if self._group is not None:
@@ -151,11 +151,17 @@ class RankGroup:
 
 def get_shared_ranks() -> RankGroup:
     """Collective. For the duration of one call, because each process group keeps its sockets until the exit."""
-    if not _is_distributed():
-        return RankGroup()
-    if (default_group := distributed.group.WORLD) not in _shared_groups:
-        _shared_groups[default_group] = RankGroup()
-    return _shared_groups[default_group]
+    return RankGroup(is_shared=True)
+
+
+def _get_group(is_shared: bool) -> Any:
+    """PyTorch keeps each group alive until it is destroyed."""
+    reference = _shared_groups.get(distributed.group.WORLD) if is_shared else None
+    if (group := reference and reference()) is None:
+        group = distributed.new_group(backend="gloo", timeout=_GROUP_TIMEOUT)
+        if is_shared:
+            _shared_groups[distributed.group.WORLD] = weakref.ref(group)
+    return group
 
 
 @atexit.register
