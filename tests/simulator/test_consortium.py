@@ -24,11 +24,11 @@ def test_schedules_pass_and_are_reproducible():
 def test_recreated_directory_that_inherits_its_incarnation_is_found(monkeypatch):
     install_genesis = studies.install_genesis
 
-    def install_trusted_directory(site, draft_content, genesis, incarnation):
+    def install_trusted_directory(site, draft_content, genesis, incarnation, **options):
         if not studies.has_database(path := site.studies_path / genesis.settings.name):
             studies.initialize_data_directory(studies.LocalDisk(path / "data"), site.read_public_key(), incarnation)
         monkeypatch.setattr(studies, "mark_restored", lambda _: None)
-        install_genesis(site, draft_content, genesis, incarnation)
+        install_genesis(site, draft_content, genesis, incarnation, **options)
 
     monkeypatch.setattr(studies, "install_genesis", install_trusted_directory)
     assert find_first_invariant(range(20)) == "lost_vote"
