@@ -1,4 +1,4 @@
-"""Joins and removals of spare sites. Every founder approves each proposal with its own request."""
+"""Joins and removals of spare sites. Every founder approves each proposal with its own request, or all with one."""
 
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -17,6 +17,7 @@ class ChurnOperator:
 
     def __init__(self, scenario: Scenario, cluster: LocalCluster, rendezvous: Rendezvous) -> None:
         self._churn = scenario.churn
+        self._is_batched = scenario.batch_approvals
         self._cluster = cluster
         self._rendezvous = rendezvous
         indices = (site_index - scenario.peers for site_index in scenario.local_spares)
@@ -34,7 +35,7 @@ class ChurnOperator:
             return None
 
         def approve_proposals(site: Site) -> None:
-            for proposal_id in proposal_ids:
+            for proposal_id in ["all"] if self._is_batched else proposal_ids:
                 _post_request(site, f"/v1/proposals/{proposal_id}/approve")
 
         def approve_at_all_sites() -> dict:

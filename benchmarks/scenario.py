@@ -80,6 +80,7 @@ class Scenario:
     faults: list[Fault]
     fault_delay_seconds: float
     churn: Churn | None
+    batch_approvals: bool
     keep_last: int
     max_group_size: int | None
     hosts: list[str]
@@ -284,6 +285,7 @@ def parse_scenario(description: str, arguments: list[str] | None = None) -> Scen
         help="sites without trainers join and are removed; without the rounds, SITES join in every round and are "
         f"removed {MAX_CHANGE_ROUND_COUNT} rounds later; every founder approves one by one; requires --interval",
     )
+    add("--batch-approvals", action="store_true", help="each founder approves the churn of a round in one request")
     add("--fault-delay-seconds", type=float, default=0.1, help="after the last submission starts; default: %(default)s")
     add("--keep-last", type=parse_positive_integer, default=1, help="models that a peer retains; default: %(default)s")
     add("--max-group-size", type=parse_positive_integer, help="the study setting; default: the product's")
@@ -306,6 +308,8 @@ def _find_problem(scenario: Scenario) -> str | None:
         return "--sample-activity requires --log-directory and --link-mbit"
     if scenario.stragglers and scenario.is_synchronized:
         return "--stragglers requires --interval"
+    if scenario.batch_approvals and not scenario.churn:
+        return "--batch-approvals requires --churn"
     if churn := scenario.churn:
         if scenario.is_synchronized or scenario.link_mbit:
             return "--churn requires --interval, and does not support --link-mbit"

@@ -291,6 +291,8 @@ COMMAND_GAP_SECONDS_PER_MEMBER = 0.0003
 MAX_COMMAND_DELAY_SECONDS_PER_MEMBER = 0.005
 # While a list is sealed, commands wait this long for its entry. A decision in flight would delay that entry.
 SEALED_COMMAND_DELAY_TIMEOUTS = 0.5
+# In a large study they wait longer, and from before the last submissions, because a decision takes every peer's time.
+CLOSING_COMMAND_DELAY_TIMEOUTS = 1.5
 # In a large study, an evaluation waits this long for the entry if its site has submitted, and so delays no update.
 EVALUATION_DELAY_TIMEOUTS = 1.0
 # A command waits while the members vote on an entry, which needs their downloads.
@@ -315,5 +317,5 @@ MAX_FINISHED_SITE_COMMAND_COUNT = 2048
 
 # A deadline waits only for a download that can still end within the rounds of a catch-up.
 assert MAX_AWAITED_DOWNLOAD_INTERVALS < CATCH_UP_ROUND_COUNT
-assert SEALED_COMMAND_DELAY_TIMEOUTS <= EVALUATION_DELAY_TIMEOUTS < STALL_TIMEOUTS
+assert SEALED_COMMAND_DELAY_TIMEOUTS <= EVALUATION_DELAY_TIMEOUTS <= CLOSING_COMMAND_DELAY_TIMEOUTS < STALL_TIMEOUTS
 assert SCRUB_INTERVAL_RANGE_SECONDS[0] < SCRUB_INTERVAL_RANGE_SECONDS[1]

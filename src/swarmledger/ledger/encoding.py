@@ -48,6 +48,14 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return fields[:field_count] if tag is None else (tag, *fields[:field_count])
 
 
+class LargeRecord(Record, frozen=True, dict=True, gc=True):
+    """A record that is encoded only once, however often it is hashed, stored or repeated in another."""
+
+    @functools.cached_property
+    def encoding(self) -> msgspec.Raw:
+        return msgspec.Raw(_ENCODER.encode(_convert_records(self.get_encoded_fields())))
+
+
 @functools.cache
 def _list_defaults_backwards(record_type: type[Record]) -> list[object]:
     return [
@@ -86,6 +94,8 @@ def _convert_records(value: object) -> object:
     if isinstance(value, Record):
         if not _has_nested_records(type(value)):
             return value.get_encoded_fields()
+        if isinstance(value, LargeRecord):
+            return value.encoding
         value = value.get_encoded_fields()
     if isinstance(value, tuple) and len(value) >= _MIN_CACHED_RECORD_COUNT and isinstance(value[0], Record):
         return _encode_records(_TupleIdentity(id(value), value))

@@ -8,7 +8,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 
 from swarmledger.ledger.commands.records import Command, list_evaluations
-from swarmledger.ledger.encoding import LedgerError, Record, hash_value
+from swarmledger.ledger.encoding import LargeRecord, LedgerError, Record, hash_value
 from swarmledger.ledger.evaluation import Evaluation as Evaluation
 from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
 from swarmledger.ledger.governance import (
@@ -116,7 +116,7 @@ class MaskedList(Record, frozen=True):
     excluded_owners: tuple[int, ...]
 
 
-class Decision(Record, frozen=True):
+class Decision(LargeRecord, frozen=True):
     """What the members agree on inside a round. It changes neither the model, the members nor the round number.
 
     It takes effect with the next instance. `parent_hash` is that of the round's previous decision, or else of the

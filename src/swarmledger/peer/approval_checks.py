@@ -33,6 +33,12 @@ _MAX_TOTAL_CORRECTION_BYTES = 32 * 1024 * 1024
 """A checkpoint has every member's corrections, and must fit into a frame."""
 
 
+def find_committed_number(peer: Peer, pending: PendingProposals, proposal_id: bytes) -> int | None:
+    """A proposal that only this site's uncommitted commands have opened in `pending` may still get another number."""
+    number = pending.numbers.get(proposal_id)
+    return number if number == peer.pending.numbers.get(proposal_id) else None
+
+
 def select_compatible_numbers(
     peer: Peer, pending: PendingProposals, proposal_ids: Collection[bytes]
 ) -> tuple[int, ...]:
@@ -46,9 +52,10 @@ def select_compatible_numbers(
         return bool(is_incompatible or is_unsupported(change) or _find_contradiction(peer, change, pending.proposals))
 
     return tuple(
-        pending.numbers[proposal_id]
+        number
         for proposal_id, proposal in pending.proposals.items()
         if proposal_id in proposal_ids and not needs_repetition(peer.history, proposal)
+        if (number := find_committed_number(peer, pending, proposal_id)) is not None
         if peer.key in pending.approvers[proposal_id] or not is_conflicting(proposal.change)
     )
 

@@ -40,6 +40,7 @@ from swarmledger.peer.approval_checks import (
     check_replaced_retention,
     check_target,
     check_unfinished,
+    find_committed_number,
     find_site_incompatibility,
     has_ended,
     list_minority_ids,
@@ -322,10 +323,12 @@ async def _confirm_change(peer: Peer, change: Change) -> dict[bytes, Proposal]:
 
 async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, Proposal]:
     def create_operation(pending: PendingProposals) -> ChangeApprovals:
+        nonlocal number
+        number = find_committed_number(peer, pending, proposal_id)
         check_capacity(pending, proposal_id, proposal.change)
         check_compatibility(peer, pending, proposal, leader_deferred_ids)
         check_replaced_retention(peer, pending, proposal.change)
-        return ChangeApprovals((proposal,))
+        return ChangeApprovals((proposal,)) if number is None else ChangeApprovals(approved_numbers=(number,))
 
     proposal_id = compute_proposal_id(peer.history.state.study_id, proposal)
     if is_unsupported(proposal.change):
@@ -333,8 +336,11 @@ async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, 
             "upgrade_required",
             f"this release does not support the ledger format of proposal {proposal_id.hex()}; install a newer one",
         )
-    leader_deferred_ids = await _fetch_deferred_ids(peer, proposal)
+    leader_deferred_ids, number = await _fetch_deferred_ids(peer, proposal), None
     replaced = await _change_approvals(peer, create_operation, [proposal_id])
+    # All other approvals may have been withdrawn first, which ends the number.
+    while number not in (None, peer.pending.numbers.get(proposal_id)) and not has_ended(peer, proposal):
+        replaced |= await _change_approvals(peer, create_operation, [proposal_id])
     if isinstance(proposal.change, Revert):
         await _await_final_merge(peer)
     if not _is_applied(peer, proposal_id):

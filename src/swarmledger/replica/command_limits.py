@@ -36,8 +36,8 @@ class CommandLimits:
         self._decision_byte_count = 0
         """The size of the decisions before `_position`."""
         self._has_statistic = False
-        self._budget_byte_counts = collections.Counter[Key]()
-        """The size of each site's commands that add no data."""
+        self._control_commands = collections.defaultdict[Key, list[Command]](list)
+        """Each site's commands that add no data."""
 
     @property
     def is_log_full(self) -> bool:
@@ -58,7 +58,7 @@ class CommandLimits:
         budget_bytes = tuning.CONTROL_COMMAND_BYTES // len(self._history.state.members)
         if isinstance(command.operation, ReserveSteps):
             budget_bytes //= 2
-        return self._budget_byte_counts[command.signer] >= budget_bytes
+        return sum(len(encode_value(item)) for item in self._control_commands[command.signer]) >= budget_bytes
 
     def may_end_round(self, commands: Iterable[Command]) -> bool:
         """Return whether an entry with `commands`, and without updates and changes, uses up none of `max_rounds`."""
@@ -70,13 +70,13 @@ class CommandLimits:
         state = self._history.state
         if state.position[0] != self._position[0]:
             self._position, self._decision_byte_count, self._has_statistic = (state.position[0], 0), 0, False
-            self._budget_byte_counts.clear()
+            self._control_commands.clear()
         for decision in state.decisions[self._position[1] :]:
             self._decision_byte_count += len(encode_value(decision))
             self._has_statistic |= _has_statistic(decision.commands)
             for command in decision.commands:
                 if not is_data_operation(command.operation):
-                    self._budget_byte_counts[command.signer] += len(encode_value(command))
+                    self._control_commands[command.signer].append(command)
         self._position = state.position
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from swarmledger import tuning
 from swarmledger.ledger.commands.machine import CommandChecker
-from swarmledger.ledger.commands.records import Command, Evaluate, ImportRecords, list_evaluations
+from swarmledger.ledger.commands.records import ChangeApprovals, Command, Evaluate, ImportRecords, list_evaluations
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.formats import format_4_import
 from swarmledger.ledger.history import History
@@ -79,9 +79,12 @@ class CommandQueue:
         )
 
     def has_only_evaluations_of(self, keys: Container[Key]) -> bool:
-        self._follow_log()
-        commands = (command for batch in self._batches.values() for command in batch.commands)
-        return all(isinstance(command.operation, Evaluate) and command.signer in keys for command in commands)
+        return all(isinstance(item.operation, Evaluate) and item.signer in keys for item in self._iterate_commands())
+
+    def may_delay_update(self, submitters: Container[Key]) -> bool:
+        """Return whether a trainer may be waiting for a command before it submits."""
+        commands = self._iterate_commands()
+        return not all(isinstance(item.operation, ChangeApprovals) or item.signer in submitters for item in commands)
 
     def select_commands(
         self, now: float, is_excluded: Callable[[Command], bool] = lambda _: False
@@ -101,6 +104,10 @@ class CommandQueue:
             ):
                 break
         return tuple(selected)
+
+    def _iterate_commands(self) -> Iterator[Command]:
+        self._follow_log()
+        return (command for batch in self._batches.values() for command in batch.commands)
 
     def _iterate_batches(self) -> Iterator[list[Command]]:
         """Omit the imported records that the log or an earlier batch has. Most members send the same ones."""

@@ -25,6 +25,7 @@ from swarmledger.protocol.changes import (
     select_claims,
     select_revert,
 )
+from swarmledger.protocol.deadlines import get_margin_seconds
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.reports import ModelId
 from swarmledger.protocol.status_table import StatusTable
@@ -84,7 +85,7 @@ class EntryBuilder:
         self._handover_delay.record_downloads(self.planner.recovering_keys, now)
         if state.is_finished or state.needs_import or list_blocking_ids(self._history, self._environment.get_pending()):
             self.waited_at = now
-            return self._build_decision(now)
+            return self._build_decision(deadline, now)
         # No entry follows the last round's, so a revert replaces that round's merge.
         is_last_round = state.last_round == state.round + 1
         is_merging = state.masked_list or (self.planner.plan.updates and not is_last_round)
@@ -109,7 +110,7 @@ class EntryBuilder:
             self.waited_at = now
         self._entry_ready_at = None if entry is None else self._entry_ready_at or now
         is_ready = entry and self._has_live_storing_majority(entry)
-        return entry if is_ready else self._build_decision(now)
+        return entry if is_ready else self._build_decision(deadline, now)
 
     def continue_merge(self, deadline: float, now: float) -> None:
         """Keep the plan current during a decision and the phase 1 after it, so that neither delays the merge."""
@@ -161,7 +162,7 @@ class EntryBuilder:
         ready_at = self._entry_ready_at or 0.0
         return sum(key == self._detector.key or online[key].received_at > ready_at for key in keys) >= majority
 
-    def _build_decision(self, now: float) -> Decision | None:
+    def _build_decision(self, deadline: float, now: float) -> Decision | None:
         """Claims wait one tick, so that they share a decision, and a merge that is about to end carries them instead.
 
         An all-member ballot does not wait for them, because it stalls if any member fails before it ends.
@@ -170,24 +171,37 @@ class EntryBuilder:
         claims = select_claims(state.study_id, state.members, self._table.claimants)
         self._claims_seen_at = (self._claims_seen_at or now) if claims else None
         are_claims_due = claims and (self.is_all_member or now - (self._claims_seen_at or now) >= detector.tick_seconds)
-        due_at = max(self._commands.get_due_time(), self._commands.get_first_arrival() + self._get_entry_wait_seconds())
-        if not (are_claims_due or now >= due_at):
+        are_commands_due = now >= self._commands.get_due_time() and (
+            now >= self._commands.get_first_arrival() + self._get_entry_wait_seconds(deadline, now)
+        )
+        if not (are_claims_due or are_commands_due):
             return None
         if not ((commands := self._commands.select_commands(now, self._commands.limits.needs_entry)) or are_claims_due):
             return None
         self._claims_seen_at = None
         return Decision(*state.position, state.head_hash, claims, commands=commands)
 
-    def _get_entry_wait_seconds(self) -> float:
+    def _get_entry_wait_seconds(self, deadline: float, now: float) -> float:
         """Return how long the queued commands wait for the round's entry to carry them."""
         timeout_seconds = self._detector.timeout_seconds
         is_large_study = len(self._history.state.members) > tuning.MAX_SMALL_STUDY_MEMBER_COUNT
+        if is_large_study and self._is_round_closing(deadline, now):
+            return tuning.CLOSING_COMMAND_DELAY_TIMEOUTS * timeout_seconds
         if is_large_study and self._commands.has_only_evaluations_of(self._table.submitters):
             return tuning.EVALUATION_DELAY_TIMEOUTS * timeout_seconds
         is_entry_imminent = (
             self.planner.plan.updates if self._handover_started_at is None else not self._is_storing_model
         )
         return tuning.SEALED_COMMAND_DELAY_TIMEOUTS * timeout_seconds if is_entry_imminent else 0.0
+
+    def _is_round_closing(self, deadline: float, now: float) -> bool:
+        """A decision takes about a heartbeat, and must end before the last sites submit."""
+        state, plan = self._history.state, self.planner.plan
+        if plan.updates:
+            return True
+        is_due = now >= deadline - get_margin_seconds(state.settings) - self._detector.heartbeat_seconds
+        is_collecting = state.is_training and not plan.stall
+        return is_due and is_collecting and not self._commands.may_delay_update(self._table.submitters)
 
     def _has_records_beyond_limit(self, now: float) -> bool:
         """A paused or stalled round with a full log ends without updates, unless that uses up one of `max_rounds`."""

@@ -419,8 +419,10 @@ class Replica:
         replication, fork, voter = self.replication, self.replication.fork, self.voter
         records = replication.valid_records if fork is None else ()
         voter.check_records(records)
-        may_vote = self.quorum.has_caught_up and fork is None and not records
-        transition = voter.find_transition(self.election.directive if may_vote else None)
+        directive = self.election.directive if self.quorum.has_caught_up and fork is None else None
+        transition = voter.find_transition(None if records else directive)
+        if transition is None and records and records[-1][1].round == self.history.state.round:
+            transition = voter.find_next_promise(directive, records[-1][1])
         if transition is not None or records or fork is not self._stored_fork:
             self._is_writing = True
             witnesses = [item for item in voter.witnesses.items() if item[0] in self.history.state.members]

@@ -185,6 +185,12 @@ class Voter:
         is_increment_due = vote is None and self.state.sequence < self._min_sequence
         return replace(self.state, sequence=self._min_sequence) if is_increment_due else vote
 
+    def find_next_promise(self, directive: Directive | None, next_state: StudyState) -> VoterState | None:
+        """Return the promise to store in one transaction with the decision that leads to `next_state`."""
+        if directive is None or self.distrust_cause or self.is_confirming:
+            return None
+        return promise_ballot(self.state, next_state, self._signer.key, directive.prepare)
+
     def _find_vote(self, directive: Directive) -> VoterState | None:
         state, key = self._history.state, self._signer.key
         value = directive.value if directive.value is self._valid_value else None

@@ -6,6 +6,7 @@ two contradicting proposals: that of its newer request. See `corrections.py` for
 
 from collections.abc import Collection, Iterable, Set
 
+import msgspec
 from msgspec.structs import replace
 
 from swarmledger.ledger.commands.conflicts import find_incompatibility, is_contradiction
@@ -47,6 +48,7 @@ class ApprovalTable:
         self._next_number = state.next_proposal_number
         self._corrections = dict(state.corrections)
         self._compatibility_cache: dict[tuple[bytes, tuple[int, ...]], bool] = {}
+        self._contradictions: dict[tuple[int, bytes], bool] = {}
 
     def create_state(self) -> CommandState:
         proposals = (OpenProposal(i, item, tuple(sorted(self._approvers[i]))) for i, item in self._proposals.items())
@@ -66,10 +68,11 @@ class ApprovalTable:
         proposals = [*numbers.values(), *approved]
         changes = [*operation.confirmed, *(proposal.change for proposal in proposals)]
         withdrawn_changes, replaced = set(map(encode_value, operation.withdrawn)), list[Proposal]()
+        encoded_changes = msgspec.msgpack.encode(changes)
         for number, proposal in self._select_approved_by(key).items():
             if number in numbers:
                 continue
-            if any(is_contradiction(self._configuration.settings, proposal.change, change) for change in changes):
+            if self._is_contradicted(number, changes, encoded_changes):
                 replaced.append(proposal)
                 self._remove_approvers(number, {key})
             elif withdrawn_changes and encode_value(proposal.change) in withdrawn_changes:
@@ -100,6 +103,13 @@ class ApprovalTable:
             self._remove_approvers(number, self._approvers[number] - kept_keys)
         self._corrections = {key: items for key, items in self._corrections.items() if key in remaining_keys}
         self._renew_corrections()
+
+    def _is_contradicted(self, number: int, changes: Iterable[Change], encoded_changes: bytes) -> bool:
+        """Most commands of a decision request the same `changes`."""
+        if (inputs := (number, encoded_changes)) not in self._contradictions:
+            settings, approved = self._configuration.settings, self._proposals[number].change
+            self._contradictions[inputs] = any(is_contradiction(settings, approved, change) for change in changes)
+        return self._contradictions[inputs]
 
     def _renew_corrections(self) -> None:
         pending_changes = {encode_value(proposal.change) for proposal in self._proposals.values()}
