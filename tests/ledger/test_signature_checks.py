@@ -75,10 +75,10 @@ def test_voter_verifies_only_the_groups_without_two_attestations(large_study):
     created = attest_updates(study, updates)
     assert len(created) == 3 * members.group_count
     selected = attestations.select_attestations(item for item in created if members.get_group_index(item.signer))
-    signing._verify_digest.cache_clear()
+    signing.verify_digest.cache_clear()
     action = ValidateValue(study.state, study.create_entry(updates), selected)
     assert perform_action(action, study.keys[0]).round == 1
-    assert signing._verify_digest.cache_info().misses == len(members.get_group(0)) + 2 * (members.group_count - 1)
+    assert signing.verify_digest.cache_info().misses == len(members.get_group(0)) + 2 * (members.group_count - 1)
 
 
 @pytest.mark.parametrize("second_attestation", ["repeated", "forged", "of_valid_list", "of_non_member"])

@@ -22,7 +22,16 @@ from swarmledger.ledger.governance import (
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.masking_keys import MaskingKeys
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, MemberSet
-from swarmledger.ledger.signing import Key, SignedRecord, Signer, create_verifier, verify_record, verify_value
+from swarmledger.ledger.signature_batches import verify_digests
+from swarmledger.ledger.signing import (
+    Key,
+    SignedDigest,
+    SignedRecord,
+    Signer,
+    compute_digest,
+    verify_record,
+    verify_value,
+)
 
 MAX_SAMPLE_COUNT = 2**40
 MAX_METRIC_COUNT = 32
@@ -306,7 +315,8 @@ def check_certificate(study_id: bytes, members: MemberSet, entry_hash: bytes, ce
         raise LedgerError(f"the certificate has {len(indices)} votes, and needs {members.majority}")
     if indices != sorted(set(indices)) or indices[0] < 0 or indices[-1] >= len(members):
         raise LedgerError("the certificate's member indices are not distinct, ascending and in range")
-    verify_signature = create_verifier(study_id, _VOTE_TYPE, (certificate.ballot, entry_hash))
-    for index, signature in certificate.votes:
-        if not verify_signature(members.keys[index], signature):
+    digest = compute_digest(study_id, _VOTE_TYPE, (certificate.ballot, entry_hash))
+    results = verify_digests([SignedDigest(digest, members.keys[index], vote) for index, vote in certificate.votes])
+    for index, is_valid in zip(indices, results, strict=True):
+        if not is_valid:
             raise LedgerError(f"the certificate has an invalid signature of {members[index].name!r}")

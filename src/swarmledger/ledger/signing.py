@@ -3,8 +3,7 @@
 import functools
 import hashlib
 import hmac
-from collections.abc import Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from nacl.exceptions import CryptoError
@@ -36,6 +35,12 @@ class SignedRecord(Record, frozen=True):
 SignedRecordT = TypeVar("SignedRecordT", bound=SignedRecord)
 
 
+class SignedDigest(NamedTuple):
+    digest: bytes
+    key: Key
+    signature: bytes
+
+
 class Signer:
     """A site's private key, bound to one study."""
 
@@ -65,7 +70,7 @@ class Signer:
         return hmac.digest(bytes(self._signing_key), b"swarmledger update %d " % round_number + label, "sha256")
 
     def sign_value(self, message_type: str, value: object) -> bytes:
-        return self._signing_key.sign(hash_value((self._study_id, message_type, value))).signature
+        return self._signing_key.sign(compute_digest(self._study_id, message_type, value)).signature
 
     def sign_record(self, record: SignedRecordT) -> SignedRecordT:
         """Return `record` with `signer` and `signature` filled in."""
@@ -73,22 +78,25 @@ class Signer:
         return msgspec.structs.replace(unsigned, signature=self.sign_value(record.get_signature_type(), unsigned))
 
 
+def compute_digest(study_id: bytes, message_type: str, value: object) -> bytes:
+    return hash_value((study_id, message_type, value))
+
+
+def create_signed_digest(study_id: bytes, record: SignedRecord) -> SignedDigest:
+    digest = compute_digest(study_id, record.get_signature_type(), msgspec.structs.replace(record, signature=b""))
+    return SignedDigest(digest, record.signer, record.signature)
+
+
 def verify_value(study_id: bytes, message_type: str, value: object, key: Key, signature: bytes) -> bool:
-    return create_verifier(study_id, message_type, value)(key, signature)
-
-
-def create_verifier(study_id: bytes, message_type: str, value: object) -> Callable[[Key, bytes], bool]:
-    """Return the function that verifies a key's signature of `value`, which is encoded only once."""
-    return functools.partial(_verify_digest, hash_value((study_id, message_type, value)))
+    return verify_digest(compute_digest(study_id, message_type, value), key, signature)
 
 
 def verify_record(study_id: bytes, record: SignedRecord) -> bool:
-    unsigned = msgspec.structs.replace(record, signature=b"")
-    return verify_value(study_id, record.get_signature_type(), unsigned, record.signer, record.signature)
+    return verify_digest(*create_signed_digest(study_id, record))
 
 
 @functools.lru_cache(maxsize=_VERIFICATION_CACHE_SIZE)
-def _verify_digest(digest: bytes, key: Key, signature: bytes) -> bool:
+def verify_digest(digest: bytes, key: Key, signature: bytes) -> bool:
     try:
         VerifyKey(key).verify(digest, signature)
     except CryptoError:

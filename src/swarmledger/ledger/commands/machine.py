@@ -4,7 +4,7 @@ A command is valid if a member signed it with its next sequence number. An evalu
 command always applies. If an entry has made it obsolete it has no effect, which its signer sees in the resulting state.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -23,7 +23,7 @@ from swarmledger.ledger.commands.records import (
     ImportRecords,
     Operation,
     SetAddress,
-    verify_command,
+    verify_commands,
 )
 from swarmledger.ledger.commands.statistic_records import StatisticOperation
 from swarmledger.ledger.commands.statistics import (
@@ -53,14 +53,14 @@ class CommandChecker:
     def get_next_sequence(self, key: Key) -> int:
         return self._next_sequences.get(key, FIRST_SEQUENCE)
 
-    def check_commands(self, commands: Iterable[Command]) -> None:
+    def check_commands(self, commands: Collection[Command]) -> None:
         context = self._context
-        for command in commands:
+        for command, is_signed in zip(commands, verify_commands(context.study_id, commands), strict=True):
             if (name := context.configuration.find_name(command.signer)) is None:
                 raise LedgerError(f"a command is not from a member of round {context.round + 1}")
             if command.sequence != (expected := self.get_next_sequence(command.signer)):
                 raise LedgerError(f"a command of {name!r} has sequence {command.sequence}; expected {expected}")
-            if not verify_command(context.study_id, command):
+            if not is_signed:
                 raise LedgerError(f"a command of {name!r} has an invalid signature")
             _check_role(name, command.operation, is_evaluator=command.signer not in context.configuration.members)
             _check_operation(context, command.operation)

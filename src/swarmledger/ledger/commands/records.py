@@ -11,7 +11,8 @@ from swarmledger.ledger.commands.study_records import StudyOperation, StudyPropo
 from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.evaluation import Evaluation
 from swarmledger.ledger.governance import Change, Correction, Proposal, SignedApprovals
-from swarmledger.ledger.signing import Key, SignedRecord, Signer, verify_record
+from swarmledger.ledger.signature_batches import verify_digests
+from swarmledger.ledger.signing import Key, SignedRecord, Signer, create_signed_digest
 
 
 class ChangeApprovals(Record, frozen=True, tag=0):
@@ -121,8 +122,8 @@ def sign_command(signer: Signer, sequence: int, operation: Operation) -> Command
     return replace(unsigned, signature=signer.sign_record(_get_signed_record(unsigned)).signature)
 
 
-def verify_command(study_id: bytes, command: Command) -> bool:
-    return verify_record(study_id, _get_signed_record(command))
+def verify_commands(study_id: bytes, commands: Iterable[Command]) -> list[bool]:
+    return verify_digests([create_signed_digest(study_id, _get_signed_record(command)) for command in commands])
 
 
 def list_evaluations(commands: Iterable[Command]) -> list[Evaluation]:

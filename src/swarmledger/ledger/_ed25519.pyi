@@ -1,0 +1,3 @@
+def create_table(key: bytes, /) -> bytes: ...
+def match_points(tables: tuple[bytes, ...], inputs: bytes, /) -> bytes:
+    """`inputs` has R, s and h for each key A. A result is 1 if R encodes [s]B - [h]A, and that has no small order."""
