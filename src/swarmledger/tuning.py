@@ -86,7 +86,8 @@ PARTIAL_SUM_TIME_FACTOR = 4
 # A leader resigns after this part of the members has reported it for this many failure timeouts.
 DELAYED_LEADER_REPORT_FRACTION = 1 / 3
 DELAYED_LEADER_TIMEOUTS = 2
-# A change of the members waits one round interval, but at least this many failure timeouts, for copies of the model.
+# A change of the members waits for copies of the model until none has progressed for a round interval, and at least
+# this many failure timeouts.
 MIN_HANDOVER_TIMEOUTS = 2
 # With more members, messages cost more than bytes. The leader then owns no chunks, small updates have fewer owners, and
 # only the peers that act on a change get it at once. See journal/thousand-peers.md.

@@ -121,7 +121,8 @@ def test_points_with_a_small_order_component_get_the_result_of_libsodium(key_off
 def test_damaged_table_accepts_no_invalid_signature_and_is_replaced(damage):
     generator = random.Random(5)
     signing_keys = create_known_keys(generator, MIN_BATCH_SIZE)
-    assert all(verify_digests(items := sign_batch(generator, signing_keys)))
+    items = sign_batch(generator, signing_keys)
+    assert all(verify_digests(items))
     tables, key = signature_batches._tables, items[0].key
     table = tables[key]
     tables[key] = damage(len(table))

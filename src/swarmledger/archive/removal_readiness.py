@@ -32,8 +32,10 @@ from swarmledger.runtime.context import TaskContext
 from swarmledger.tuning import HEARTBEATS_PER_TIMEOUT
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(eq=False)
 class _Verification:
+    """That of the removals which one commit has approved."""
+
     started_at: float
     unread_ids: list[CopyId]
     """Of those that were held at `started_at`. A later copy was verified when it arrived."""
@@ -64,7 +66,8 @@ class RemovalReadiness:
         self._context = context
         self._job = context.create_job()
         self._removals: dict[bytes, RemoveMember | ReplaceMember] = {}
-        self._verification = _Verification(0.0, [])
+        self._verifications: dict[bytes, _Verification] = {}
+        """By the keys of `_removals`, the oldest first."""
         self._surveyed_members = history.state.members
         """Those whose disks the safe rounds refer to."""
         self._is_verifying = False
@@ -88,53 +91,56 @@ class RemovalReadiness:
         """Every step calls this, and a batch of removals usually has one result."""
         if not self._removals:
             return ()
-        is_verified = functools.cache(lambda accepted_hashes: not any(self._find_unsafe_rounds(accepted_hashes)))
-        return self._list_prefixes(lambda _, accepted_hashes: is_verified(frozenset(accepted_hashes)))
+        is_verified = functools.cache(lambda *arguments: not any(self._find_unsafe_rounds(*arguments)))
+        return self._list_prefixes(lambda item, _, accepted_hashes: is_verified(item, frozenset(accepted_hashes)))
 
     def list_accepted_prefixes(self) -> tuple[bytes, ...]:
-        def is_loss_accepted(leaver: Key, accepted_hashes: Set[bytes]) -> bool:
+        def is_loss_accepted(_: _Verification, leaver: Key, accepted_hashes: Set[bytes]) -> bool:
             model_hashes = self._replicas.find_endangered_models(leaver).values()
             return accepted_hashes >= {*model_hashes, *self._files.find_endangered_hashes(leaver)}
 
         return self._list_prefixes(is_loss_accepted)
 
     def follow_approvals(self) -> None:
-        """Call it in every step. Each newly approved removal restarts the verification."""
+        """Call it in every step. A newly approved removal starts its own verification, and delays no earlier one."""
         pending = self._get_pending()
         if self.acceptance_times:
             self._end_acceptances(pending)
         # A copy includes its entry, so the rounds that a checkpoint has skipped cannot be verified yet.
         approved = pending.approved if self._history.is_complete and not self._history.state.is_finished else {}
-        previous_ids = self._removals.keys()
         self._removals = {
             proposal_id: proposal.change
             for proposal_id, proposal in approved.items()
             if isinstance(proposal.change, RemoveMember | ReplaceMember) and proposal.change.key != self._key
         }
-        if self._removals.keys() - previous_ids:
+        self._verifications = {key: item for key, item in self._verifications.items() if key in self._removals}
+        if new_ids := [key for key in self._removals if key not in self._verifications]:
             held_rounds = self._replicas.list_held_rounds(self._history.state.round)
-            self._verification = _Verification(self._context.get_time(), [*held_rounds, *self._files.store.manifests])
+            verification = _Verification(self._context.get_time(), [*held_rounds, *self._files.store.manifests])
+            self._verifications |= dict.fromkeys(new_ids, verification)
         if self._surveyed_members is not self._history.state.members:
-            self._surveyed_members, self._verification.safe_rounds = self._history.state.members, set()
+            self._surveyed_members = self._history.state.members
+            for verification in self._verifications.values():
+                verification.safe_rounds = set()
         if self._removals and self._job.is_idle:
-            unsafe_rounds, _ = self._find_unsafe_rounds()
-            self._is_verifying = bool(self._verification.unread_ids or unsafe_rounds)
-            if self._is_verifying:
-                self._job.start(self._verify_copies(self._verification, unsafe_rounds))
+            verifications = dict.fromkeys(self._verifications.values())
+            incomplete = [item for item in verifications if item.unread_ids or self._find_unsafe_rounds(item)[0]]
+            self._is_verifying = bool(incomplete)
+            if incomplete:
+                self._job.start(self._advance_verifications(incomplete))
                 self._job.delay(self._context.get_timeout_seconds() / HEARTBEATS_PER_TIMEOUT)
 
     def get_deadline(self) -> float:
         """A verification is repeated after a delay, so the ticks continue until it is complete."""
         return -math.inf if self._removals and self._is_verifying else math.inf
 
-    def _list_prefixes(self, is_ready: Callable[[Key, Set[bytes]], bool]) -> tuple[bytes, ...]:
-        """`is_ready` gets a leaver, and the hashes of the models whose loss is accepted for its removal."""
-        if self._verification.unread_ids:
-            return ()
+    def _list_prefixes(self, is_ready: Callable[[_Verification, Key, Set[bytes]], bool]) -> tuple[bytes, ...]:
+        """`is_ready` gets a removal's verification, its leaver, and the hashes of the models whose loss is accepted."""
         return tuple(
             get_proposal_prefix(proposal_id)
             for proposal_id, change in self._removals.items()
-            if is_ready(change.key, self._accepted_losses.get(change.key, frozenset()))
+            if not (verification := self._verifications[proposal_id]).unread_ids
+            if is_ready(verification, change.key, self._accepted_losses.get(change.key, frozenset()))
         )
 
     def _end_acceptances(self, pending: PendingProposals) -> None:
@@ -145,23 +151,32 @@ class RemovalReadiness:
             if key in self._history.state.members:
                 del self.acceptance_times[key]
 
-    def _find_unsafe_rounds(self, accepted_hashes: Set[bytes] = frozenset()) -> tuple[list[int], bool]:
+    def _find_unsafe_rounds(
+        self, verification: _Verification, accepted_hashes: Set[bytes] = frozenset()
+    ) -> tuple[list[int], bool]:
         """Return the missing rounds that await a survey, and whether another awaits its download.
 
         Without a count of the copies, every missing model awaits its download.
         """
         last_round = max(self._history.state.round - 1, 0)
         replicated_rounds, has_others = self._replicas.classify_missing_rounds(last_round, accepted_hashes)
-        return [number for number in replicated_rounds if number not in self._verification.safe_rounds], has_others
+        return [number for number in replicated_rounds if number not in verification.safe_rounds], has_others
 
-    async def _verify_copies(self, verification: _Verification, unsafe_rounds: list[int]) -> None:
+    async def _advance_verifications(self, verifications: list[_Verification]) -> None:
+        """The oldest is first. Later ones start their reads when it has ended its own, and then share them."""
+        for verification in verifications:
+            await self._verify_copies(verification)
+            if verification.unread_ids:
+                return
+
+    async def _verify_copies(self, verification: _Verification) -> None:
         max_age_seconds = self._context.get_time() - verification.started_at
         if verification.unread_ids:
             confirmed_ids, _ = await self._verifier.confirm_copies(verification.unread_ids, max_age_seconds)
             verification.unread_ids = [
                 item for item in verification.unread_ids if item not in confirmed_ids and self._verifier.has_copy(item)
             ]
-        else:
+        elif unsafe_rounds := self._find_unsafe_rounds(verification)[0]:
             leavers = [change.key for change in self._removals.values()]
             # A change of the members' disks replaces this set, and so discards the result.
             safe_rounds = verification.safe_rounds

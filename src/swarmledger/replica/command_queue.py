@@ -39,6 +39,7 @@ class CommandQueue:
         self._batches: dict[Key, _Batch] = {}
         self._last_added_at = -math.inf
         self._position = 0, 0
+        self._last_signers: set[Key] = set()
 
     def add_batch(self, key: Key, commands: tuple[Command, ...], now: float) -> bool:
         """Replace the batch of `key` unless `commands` are invalid. Return whether they are valid and new."""
@@ -69,9 +70,12 @@ class CommandQueue:
         return next((batch.first_received_at for batch in self._batches.values()), math.inf)
 
     def get_due_time(self) -> float:
-        """A decision costs each peer time in proportion to the members, and so does the wait for more commands."""
+        """A decision costs each peer time in proportion to the members, and so does the wait for more commands.
+
+        Sites that send one request after another do not wait once all signers of the last decision have sent the next.
+        """
         first_arrival, member_count = self.get_first_arrival(), len(self._history.state.members)
-        if len(self._batches) == member_count:
+        if len(self._batches) == member_count or (self._last_signers and self._last_signers <= self._batches.keys()):
             return first_arrival
         return min(
             first_arrival + member_count * tuning.MAX_COMMAND_DELAY_SECONDS_PER_MEMBER,
@@ -129,6 +133,7 @@ class CommandQueue:
         if state.position == self._position:
             return
         self._position, checker = state.position, CommandChecker(state)
+        self._last_signers = {command.signer for decision in state.decisions[-1:] for command in decision.commands}
         self._batches = {key: batch for key, batch in self._batches.items() if self._is_valid(checker, batch.commands)}
 
     def _is_valid(self, checker: CommandChecker, commands: tuple[Command, ...]) -> bool:

@@ -14,6 +14,7 @@ from swarmledger.ledger.entry import Decision, Entry, ExclusionReason
 from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.masking_keys import MaskingKeys, select_masking_keys
+from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.planning.planner import Planner
@@ -27,6 +28,7 @@ from swarmledger.protocol.changes import (
 )
 from swarmledger.protocol.deadlines import get_margin_seconds
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.progress_marks import ProgressMarks
 from swarmledger.protocol.reports import ModelId
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
@@ -72,6 +74,7 @@ class EntryBuilder:
         self._reachability = ReachabilityMonitor(self._detector, environment.has_route)
         self._late_admissions = LateAdmissions(history, self._detector)
         self._handover_started_at: float | None = None
+        self._handover_marks, self._handover_progressed_at = ProgressMarks(), -math.inf
         self._is_storing_model = False
         """Whether the handover waits for the model, and not only for the last decision."""
         self._handover_delay = HandoverDelay(history, self._detector, now)
@@ -291,10 +294,19 @@ class EntryBuilder:
             self.required_model, self._handover_started_at = model, self._handover_started_at or now
             min_seconds = tuning.MIN_HANDOVER_TIMEOUTS * self._detector.timeout_seconds
             wait_seconds = max(state.settings.round_interval_seconds, min_seconds)
-            if now - self._handover_started_at < wait_seconds:
+            progressed_at = self._record_handover_progress(next_members, holders, now)
+            if now - max(self._handover_started_at, progressed_at) < wait_seconds:
                 return None
             changes = select_model_changes(self._history, pending, online, allows_membership=False)
         return self._create_entry(model, changes, now, is_revert=revert is not None)
+
+    def _record_handover_progress(self, next_members: MemberSet, holders: Container[Key], now: float) -> float:
+        """Return when the next members' downloads last progressed. They also bound every round after the change."""
+        online = self._detector.online
+        downloaders = {key: seen for key, seen in online.items() if key in next_members and key not in holders}
+        if self._handover_marks.record_reports(downloaders, self._history.state.round):
+            self._handover_progressed_at = now
+        return self._handover_progressed_at
 
     def _select_masking_keys(self, changes: ChangeSet) -> MaskingKeys:
         if not changes.configuration.settings.secure_aggregation:

@@ -68,6 +68,8 @@ class Leader:
         self._sent_sequence = -1
         self._list_sequence = 0
         """That of the first directive with the current sealed list."""
+        self._delayed_commit: Send | None = None
+        self._is_large_study = len(history.state.members) > tuning.MAX_SMALL_STUDY_MEMBER_COUNT
         self.open_instance(prepare)
 
     @property
@@ -88,6 +90,7 @@ class Leader:
         self._is_fetching = self._is_decided = False
         self._version, self._next_review_at = 0, 0.0
         self._progress: tuple[object, float] = None, 0.0
+        self._unconstrained_at = math.inf
 
     def advance_ballot(self, voter: VoterState, deadline: float, now: float) -> Committed | None:
         """Return the instance's record when its certificate is complete.
@@ -105,10 +108,13 @@ class Leader:
             self.builder.continue_merge(deadline, now)
         if self._proposer.value is not None and not self._is_decided:
             record = self._collect_votes(self._proposer.value, reports, is_review, now)
-        self._update_directive(is_review or self.directive.successor in changed_keys)
+        self._update_directive(is_review or self.directive.successor in changed_keys, now)
         self._record_steps()
         may_send = voter.promised == self.prepare.ballot and self._authorize_proposal(self.directive.value)
         if may_send and self.resignation_reason is None:
+            if self._delayed_commit is not None and not self._is_decided:
+                self._actions.append(self._delayed_commit)
+                self._delayed_commit = None
             is_broadcast = is_review or self._sent_sequence != self.directive.sequence
             self._send_directive(self._detector.online if is_broadcast else changed_keys, now)
         return record
@@ -167,7 +173,12 @@ class Leader:
         if certificate := self._proposer.collect_votes(reports):
             self._is_decided = True
             log_phase(value.round, "decided")
-            self._actions.append(Send(list(self._deliveries), Commit(value.position, certificate)))
+            commit = Send(list(self._deliveries), Commit(value.position, certificate))
+            if self._is_large_study and isinstance(value, Decision) and value.masked_list is None:
+                # It leaves with the next prepare, so that a voter stores the decision and its promise in one write.
+                self._delayed_commit = commit
+            else:
+                self._actions.append(commit)
             return create_record(value, certificate)
         if is_review:
             current = [seen for seen in self._detector.online.values() if seen.status.voter.position == value.position]
@@ -178,7 +189,7 @@ class Leader:
                     self.resignation_reason = "no online member holds the proposed model"
         return None
 
-    def _update_directive(self, is_review: bool) -> None:
+    def _update_directive(self, is_review: bool, now: float) -> None:
         value, plan, previous = self._proposer.value, self.builder.planner.plan, self.directive
         entry = value if isinstance(value, Entry) else None
         directive = Directive(
@@ -199,7 +210,7 @@ class Leader:
             stall=None if value else plan.stall,
             predicted_updates=() if entry else plan.predicted_updates,
             max_predicted_distance=plan.max_predicted_distance,
-            is_unconstrained=self._proposer.is_unconstrained,
+            is_unconstrained=self._should_announce_phase_one(now),
             voted_model_hashes=self._list_voted_models() if is_review else previous.voted_model_hashes,
             awaited_keys=self.builder.planner.awaited_keys,
             successor=self.builder.choose_successor() if is_review else previous.successor,
@@ -208,6 +219,14 @@ class Leader:
             self.directive = msgspec.structs.replace(directive, sequence=previous.sequence + 1)
             if directive.sealed_updates is not previous.sealed_updates:
                 self._list_sequence = self.directive.sequence
+
+    def _should_announce_phase_one(self, now: float) -> bool:
+        """After a large study's decision, the next one often follows at once, and then saves a broadcast."""
+        if not self._proposer.is_unconstrained:
+            return False
+        self._unconstrained_at = min(self._unconstrained_at, now)
+        may_wait = self._is_large_study and self.prepare.position[1] > 0 and self._proposer.value is None
+        return not may_wait or now >= self._unconstrained_at + self._detector.tick_seconds
 
     def _list_attestations(self) -> tuple[Attestation, ...]:
         return select_attestations(filter(None, (seen.status.attestation for seen in self._detector.online.values())))

@@ -22,7 +22,7 @@ import math
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from swarmledger import tuning
 from swarmledger.consensus.acceptor import Prepare, VoterState
@@ -160,9 +160,9 @@ class Replica:
         """Return whether `advance` is due before the next tick."""
         match message:
             case Heartbeat():
-                return self._handle_heartbeat(source, message, now) or (
-                    self.idleness.is_sleeping and not message.is_idle
-                )
+                previous = self.detector.online.get(source)
+                is_due = self._handle_heartbeat(source, message, now) and not self._is_routine_change(source, previous)
+                return is_due or (self.idleness.is_sleeping and not message.is_idle)
             case CommandBatch():
                 return self.commands.add_batch(source, message.commands, now)
             case BatchRenewal() if self.is_participant(source):
@@ -343,10 +343,11 @@ class Replica:
             progress_count=election.leadership.progress_count if election.leadership else 0,
             is_idle=self.idleness.is_idle,
         )
+        previous = self.detector.online.get(self.key)
         is_changed = self.detector.record_heartbeat(self.key, heartbeat, status, progress, now)
         self.table.record_changes()
         self._heartbeats.send_heartbeat(heartbeat, status, progress, election.expected_leader, directive)
-        return is_changed
+        return is_changed and not self._is_routine_change(self.key, previous)
 
     def take_actions(self) -> list[Action]:
         actions = self._actions.copy()
@@ -397,6 +398,15 @@ class Replica:
             return False
         statuses = filter(None, map(current.get, members.get_group(members.get_group_index(self.key))))
         return all(status.announcement or status.trainer_state is not TrainerState.TRAINING for status in statuses)
+
+    def _is_routine_change(self, key: Key, previous: Observation | None) -> bool:
+        """A large study's follower need not act before its next tick on another follower's part in a decision."""
+        is_large_study = len(self.history.state.members) > tuning.MAX_SMALL_STUDY_MEMBER_COUNT
+        is_follower = self.election.leader not in (None, self.key, key)
+        seen = self.detector.online.get(key)
+        if not (is_large_study and is_follower and previous and seen):
+            return False
+        return _omit_instance(previous.status) == _omit_instance(seen.status)
 
     def _handle_heartbeat(self, source: Key, heartbeat: Heartbeat, now: float) -> bool:
         if (report := self.detector.find_report(source, heartbeat)) is None:
@@ -462,3 +472,8 @@ class Replica:
 
     def _has_quorum(self, members: Mapping[Key, Observation]) -> bool:
         return QuorumCounter(self.history.state, {key: seen.status.voter for key, seen in members.items()}).has_quorum
+
+
+def _omit_instance(status: Status) -> Status:
+    voter = replace(status.voter, position=(0, 0), sequence=0, promised=None, acceptance=None)
+    return replace(status, voter=voter, head_prefix=b"")
