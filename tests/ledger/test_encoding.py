@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from swarmledger.ledger.encoding import DECODE_ERRORS, LedgerError, encode_value, hash_value
-from swarmledger.ledger.entry import CommittedEntry
+from swarmledger.ledger.entry import CommittedEntry, Decision
 from swarmledger.ledger.genesis import Predecessor, format_genesis, parse_genesis
 from swarmledger.ledger.governance import AddMember, Proposal, SetSettings
 from swarmledger.ledger.settings import parse_settings
@@ -125,3 +125,10 @@ def test_infinite_distance_is_described_as_valid_json():
     study.commit_entry(committed.entry)
     description = json.loads(json.dumps(describe_entry(study.history, committed), allow_nan=False))
     assert description["updates"][0]["distance"] is None
+
+
+def test_changed_copy_of_a_decision_does_not_inherit_its_cached_encoding():
+    decision = Decision(3, 1, b"h" * 32)
+    assert encode_value(decision) == msgspec.msgpack.encode([3, 1, b"h" * 32])
+    assert encode_value((replace(decision, index=2),)) == msgspec.msgpack.encode([[3, 2, b"h" * 32]])
+    assert decision == Decision(3, 1, b"h" * 32)

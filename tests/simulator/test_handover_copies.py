@@ -10,6 +10,7 @@ import safetensors.numpy
 from simulator.operators import apply_change
 from simulator.trainer import Trainer
 from swarmledger.archive.backfill import Backfill
+from swarmledger.archive.copy_verifier import CopyVerifier
 from swarmledger.archive.file_replication import FileReplication
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, Revert
 from swarmledger.ledger.shared_files import FileId
@@ -135,7 +136,7 @@ def test_publication_does_not_commit_with_the_removal_of_its_publisher(monkeypat
         monkeypatch.setattr("swarmledger.protocol.changes.has_voting_majority", has_voting_majority_and_command)
         await propose_at_sites(study, [leaver], RemoveMember(leaver.name, leaver.key))
         await wait_for_more_rounds(study, 2)
-        monkeypatch.setattr(EntryBuilder, "_get_entry_wait_seconds", lambda builder: math.inf)
+        monkeypatch.setattr(EntryBuilder, "_get_entry_wait_seconds", lambda *_: math.inf)
         response = await publish_first_model(study, leaver)
         assert response == {"state": "not_member"}
         await asyncio.sleep(1)
@@ -184,3 +185,22 @@ def test_joiner_without_space_for_older_models_does_not_hold_rounds_until_their_
 
     settings = {"round_interval_seconds": 600.0, "close_early": True, "outbound_only_indices": (1,)}
     assert_scenario_passes(run_scenario, 1, joiner_count=1, parameter_count=20_000, **settings)
+
+
+def test_later_approval_of_a_removal_does_not_restart_the_verification_for_an_earlier_one(monkeypatch):
+    async def run_scenario(study):
+        async def verify_slowly(verifier, rounds):
+            await asyncio.sleep(20)
+            await verify_rounds(verifier, rounds)
+
+        await wait_for_more_rounds(study, 2)
+        verify_rounds, (earlier, later) = CopyVerifier._verify_rounds, study.sites[5:]
+        monkeypatch.setattr(CopyVerifier, "_verify_rounds", verify_slowly)
+        await propose_at_sites(study, study.sites[:4], RemoveMember(earlier.name, earlier.key))
+        await asyncio.sleep(15)
+        await propose_at_sites(study, study.sites[:4], RemoveMember(later.name, later.key))
+        await wait_until(study, lambda: earlier not in study.members, "the earlier removal", 15)
+        assert later in study.members
+        await wait_until(study, lambda: later not in study.members, "the later removal")
+
+    assert_scenario_passes(run_scenario, 7)

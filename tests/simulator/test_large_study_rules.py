@@ -7,9 +7,13 @@ import pytest
 
 from simulator.runner import run_seeds
 from simulator.schedule import create_schedule
+from simulator.trainer import Trainer
 from swarmledger import tuning
+from swarmledger.ledger.governance import SetSettings
+from swarmledger.peer.driver import Driver
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.protocol.attestations import find_attested_keys
+from swarmledger.replica.entry_builder import EntryBuilder
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
@@ -20,6 +24,7 @@ from tests.simulator.scenarios import (
     wait_until,
     withhold_merged_chunks,
 )
+from tests.simulator.test_proposal_requests import list_states, propose_at_sites
 
 STUDY = {"parameter_count": 3000, "max_group_size": 16, "round_interval_seconds": 40.0, "close_early": True}
 
@@ -84,6 +89,70 @@ def test_evaluation_waits_for_the_entry_only_after_the_update_of_its_site():
         assert [command.signer for command in entry.commands] == [late_site.key]
 
     assert_scenario_passes(run_scenario, 8, **STUDY)
+
+
+def start_continuous_approvals(study, sites):
+    async def approve_changes(site):
+        for value in itertools.count():
+            change = SetSettings({f"training.{site.name}": value})
+            assert list_states(await propose_at_sites(study, [site], change)) == ["pending"]
+            await asyncio.sleep(0.2)
+
+    return asyncio.gather(*map(approve_changes, sites))
+
+
+def test_no_decision_runs_from_before_the_deadline_until_the_entry(monkeypatch):
+    async def run_scenario(study):
+        def record_decision(builder, deadline, now):
+            if decision := build_decision(builder, deadline, now):
+                seconds_left.append(deadline - now)
+            return decision
+
+        await wait_for_full_round(study)
+        seconds_left, build_decision = [], EntryBuilder._build_decision
+        monkeypatch.setattr(EntryBuilder, "_build_decision", record_decision)
+        requests = start_continuous_approvals(study, study.sites[:2])
+        await wait_for_more_rounds(study, 2)
+        assert not requests.done()
+        requests.cancel()
+        assert len(seconds_left) > 20
+        assert 1 < min(seconds_left) < 2
+        assert len(get_latest_entry(study).updates) == 6
+
+    assert_scenario_passes(run_scenario, 6, **STUDY | {"round_interval_seconds": 8.0, "close_early": False})
+
+
+def test_evaluation_before_an_update_does_not_wait_for_the_closing_round(monkeypatch):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        monkeypatch.setattr(Trainer, "_draw_training_seconds", lambda trainer: 1000)
+        leader = await wait_for_next_leader(study)
+        site = next(site for site in study.sites if site.key not in leader.peer.replica.table.submitters)
+        await asyncio.sleep(leader.peer.replica.clock.deadline - leader.peer.now - 2)
+        await study.loop.start_task(site.process, submit_evaluation(site.peer, 1, 10, {"auc": 0.5}))
+        assert leader.peer.now < leader.peer.replica.clock.deadline - 1
+
+    assert_scenario_passes(run_scenario, 6, **STUDY)
+
+
+def test_voter_stores_a_decision_and_its_next_promise_in_one_write(monkeypatch):
+    async def run_scenario(study):
+        def record_write(driver, write):
+            if write.records and driver._replica.key != leader.key:
+                has_promises.append(write.voter is not None and write.voter.position == write.records[-1][1].position)
+            write_state(driver, write)
+
+        await wait_for_full_round(study)
+        leader = await wait_for_next_leader(study)
+        has_promises, write_state = [], Driver._write_state
+        monkeypatch.setattr(Driver, "_write_state", record_write)
+        requests = start_continuous_approvals(study, study.sites[:2])
+        await wait_until(study, lambda: len(has_promises) >= 50, "ten decisions")
+        requests.cancel()
+        # The simulated validation is fast, so a write often starts between the commit's arrival and the prepare's.
+        assert sum(has_promises) > len(has_promises) / 4
+
+    assert_scenario_passes(run_scenario, 6, **STUDY | {"close_early": False})
 
 
 @pytest.mark.slow

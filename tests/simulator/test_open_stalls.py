@@ -142,7 +142,6 @@ def test_request_succeeds_while_a_slow_majority_downloads_the_proposed_model(req
     assert_scenario_passes(run_scenario, 4, parameter_count=PARAMETER_COUNT, min_updates=2, round_interval_seconds=30.0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for the next majority's copies has a timeout")
 def test_removal_is_applied_although_a_majority_needs_several_intervals_for_a_model():
     async def run_scenario(study):
         await wait_for_full_round(study)

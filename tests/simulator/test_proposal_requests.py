@@ -492,3 +492,51 @@ def test_deferred_own_removal_does_not_block_the_finish():
         await wait_until(study, lambda: study.checker.state.is_finished, "the finish")
 
     assert_scenario_passes(run_scenario, 3, outbound_only_indices=(1, 2))
+
+
+def suspend_commands(monkeypatch, site):
+    send_batch = CommandSubmitter.send_batch
+
+    def create_batch_only(submitter):
+        if submitter is not site.peer.commands:
+            send_batch(submitter)
+        elif not submitter._batch:
+            submitter._batch = submitter._create_batch(submitter._requests)
+
+    monkeypatch.setattr(CommandSubmitter, "send_batch", create_batch_only)
+
+
+def test_approval_counts_although_all_others_are_withdrawn_while_it_is_in_flight(monkeypatch):
+    async def run_scenario(study):
+        first, second = study.sites[:2]
+        await wait_for_more_rounds(study, 1)
+        (response,) = await propose_at_sites(study, [first], set_rate(1))
+        await wait_until(study, lambda: second.peer.pending.proposals, "the proposal")
+        suspend_commands(monkeypatch, second)
+        request = asyncio.ensure_future(propose_at_sites(study, [second], set_rate(1)))
+        await wait_until(study, lambda: second.peer.commands._batch, "the signed approval")
+        await send_request(study, first, approvals.withdraw_approval, response["proposal_id"])
+        monkeypatch.undo()
+        assert list_states(await request) == ["pending"]
+        assert list(second.peer.pending.approvers.values()) == [{second.key}]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_repeated_request_in_one_batch_approves_no_proposal_of_another_site(monkeypatch):
+    async def run_scenario(study):
+        first, second = study.sites[:2]
+        await wait_for_more_rounds(study, 1)
+        with monkeypatch.context() as patch:
+            patch.setattr(CommandSubmitter, "send_batch", lambda submitter: None)
+            requests = asyncio.gather(*(propose_at_sites(study, [second], set_rate(1)) for _ in range(2)))
+            await wait_until(study, lambda: len(second.peer.commands._requests) == 2, "both requests")
+        suspend_commands(monkeypatch, second)
+        await wait_until(study, lambda: len(second.peer.commands._batch) == 2, "the signed approvals")
+        await propose_at_sites(study, [first], PAUSE)
+        monkeypatch.undo()
+        await requests
+        assert [item.change for item in second.peer.pending.select_approved_by(second.key).values()] == [set_rate(1)]
+        assert study.checker.state.is_training
+
+    assert_scenario_passes(run_scenario, 3)

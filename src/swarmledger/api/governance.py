@@ -90,11 +90,7 @@ async def create_proposal(request: web.Request) -> web.Response:
 
 
 async def approve_proposal(request: web.Request) -> web.Response:
-    peer, id_prefix = request.app[PEER], request.match_info["id"]
-    proposals = peer.pending.proposals
-    if len(matches := [key for key in proposals if key.hex().startswith(id_prefix.strip().lower())]) == 1:
-        peer.consortium.check_approval(proposals[matches[0]].change)
-    return await _run_shielded(approvals.approve_proposal(peer, id_prefix))
+    return await _run_shielded(approvals.approve_proposal(request.app[PEER], request.match_info["id"]))
 
 
 async def approve_all_proposals(request: web.Request) -> web.Response:

@@ -102,7 +102,6 @@ class MemberReconciler(ConsortiumView):
         return find_site_keys(history, key)
 
     def check_request(self, change: Change) -> None:
-        self.check_approval(change)
         if isinstance(change, RemoveMember) and not change.follows_consortium and (found := self._find_study()):
             plan = MembershipPlan(self._root.history, self._peer.history, self._peer.pending, found[0])
             if successor := plan.find_successor(change.key):

@@ -322,6 +322,8 @@ async def _confirm_change(peer: Peer, change: Change) -> dict[bytes, Proposal]:
 
 
 async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, Proposal]:
+    number: int | None = None
+
     def create_operation(pending: PendingProposals) -> ChangeApprovals:
         nonlocal number
         number = find_committed_number(peer, pending, proposal_id)
@@ -336,7 +338,7 @@ async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, 
             "upgrade_required",
             f"this release does not support the ledger format of proposal {proposal_id.hex()}; install a newer one",
         )
-    leader_deferred_ids, number = await _fetch_deferred_ids(peer, proposal), None
+    leader_deferred_ids = await _fetch_deferred_ids(peer, proposal)
     replaced = await _change_approvals(peer, create_operation, [proposal_id])
     # All other approvals may have been withdrawn first, which ends the number.
     while number not in (None, peer.pending.numbers.get(proposal_id)) and not has_ended(peer, proposal):
@@ -393,7 +395,9 @@ async def _change_approvals(
         kept_numbers = {item.number for item in result.proposals if peer.key in item.approvers}
         own_proposals = pending.select_approved_by(peer.key)
         approved = (item.proposal for item in result.proposals if item.number in kept_numbers)
-        changes = (item.change for item in approved if item not in own_proposals.values())
+        changes = [item.change for item in approved if item not in own_proposals.values()]
+        for change in changes:
+            peer.consortium.check_approval(change)
         if not state.settings.secure_aggregation and any(is_secure_after(change, False) for change in changes):
             peer.check_secure_switch()
         replaced = {key: item for key, item in own_proposals.items() if pending.numbers[key] not in kept_numbers}
