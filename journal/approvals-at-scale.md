@@ -1,0 +1,5 @@
+# Approvals at scale
+
+## The question that needs 20 machines
+
+One machine with 500 peers is bound by its cores. Do 1,000 peers with a round trip of 50 ms commit as fast with churn as without, and how long do their approvals take?
