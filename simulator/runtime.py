@@ -60,6 +60,10 @@ class SimulatedRuntime:
         with self.blocking_jobs.track_job():
             return await self._submit_job(function, runs_at, runs_at)
 
+    async def run_read(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
+        """A test that replaces this instance's `run_compute` does not affect these jobs."""
+        return await SimulatedRuntime.run_compute(self, byte_count, function)
+
     def _draw_seconds(self) -> float:
         hardware, draw = self._hardware, self._generator.random
         stall_seconds = hardware.max_stall_seconds * draw() ** 4 if hardware.max_stall_seconds else 0.0

@@ -27,3 +27,13 @@ def test_compute_jobs_run_concurrently(core_count, model_bytes, thread_count, mo
     with contextlib.closing(ThreadRuntime()) as runtime:
         runtime.add_compute_threads(model_bytes)
         assert sorted(asyncio.run(run_jobs())) == list(range(thread_count))
+
+
+def test_read_runs_while_all_compute_threads_are_blocked():
+    async def run_jobs(runtime):
+        is_released = threading.Event()
+        jobs = [runtime.run_compute(1, lambda: is_released.wait(10)) for _ in range(runtime.thread_count)]
+        return await asyncio.gather(*jobs, runtime.run_read(1, is_released.set))
+
+    with contextlib.closing(ThreadRuntime()) as runtime:
+        assert all(asyncio.run(run_jobs(runtime))[:-1])

@@ -106,11 +106,11 @@ class Differences:
         if (difference := self._find_difference(request)) is not None and difference.base_hash == request.base_hash:
             wait_seconds = 0 if request.model_hash in self._store.held else timeout_seconds
             if await difference.chunks.wait_for_chunks(request.indices, wait_seconds):
-                patches, run_compute = difference.patches, self._context.runtime.run_compute
+                patches, runtime = difference.patches, self._context.runtime
                 if patches and patches.merge_id == request.superseded_merge_id:
                     if patches.has_chunks(request.indices):
-                        return patches.create_reply(difference.chunks, request.indices, run_compute)
-                return create_reply(difference.chunks, request.indices, run_compute)
+                        return patches.create_reply(difference.chunks, request.indices, runtime.run_compute)
+                return create_reply(difference.chunks, request.indices, runtime.run_read)
         model_hash = request.model_hash or (difference and difference.model_hash) or b""
         return await self._model_server.serve_chunks(model_hash, request.base_hash, request.indices)
 

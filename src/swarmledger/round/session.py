@@ -115,7 +115,7 @@ class RoundSession:
         """Serve this site's update or a partial sum, as soon as the requested chunks exist."""
         indices = request.indices
         chunks = await self._inputs.wait_for_served_chunks(request.object_id, indices, timeout_seconds)
-        reply = create_reply(chunks, indices, self._store.run_with_models)
+        reply = create_reply(chunks, indices, self._services.context.runtime.run_read)
         if self.own_update.has_object_id(request.object_id):
             return await self.own_update.pace_reply(reply, recipient, indices, chunks.count_bytes(indices))
         return reply

@@ -46,7 +46,7 @@ class Runtime(Protocol):
     thread_count: int
     """How many jobs of `run_compute` run at once."""
     blocking_jobs: PendingJobs
-    """The calls of `run_blocking`, and those of `run_compute` that use a worker thread."""
+    """The calls of `run_blocking`, and those of `run_compute` and `run_read` that use a worker thread."""
 
     def get_wall_time(self) -> float: ...
     def create_token(self, byte_count: int) -> bytes: ...
@@ -62,6 +62,12 @@ class Runtime(Protocol):
         is cancelled. It must never wait for another job, because the simulator runs each one atomically.
         """
 
+    async def run_read(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
+        """Like `run_compute`, for a job that writes no file and for which other peers wait.
+
+        It has its own threads. The writes to one file take turns, so one slow write can block all compute threads.
+        """
+
 
 def count_merge_jobs(runtime: Runtime) -> int:
     """Every member waits for the last owner, so an owner with a backlog of inputs uses several cores."""
@@ -75,6 +81,7 @@ class ThreadRuntime:
         self.blocking_jobs = PendingJobs()
         self._blocking_pool = ThreadPoolExecutor(tuning.BLOCKING_THREAD_COUNT, "blocking")
         self._compute_pool = ThreadPoolExecutor(self.thread_count, "compute")
+        self._read_pool = ThreadPoolExecutor(self.thread_count, "read")
 
     def add_compute_threads(self, model_bytes: int) -> None:
         """Call before the first `run_compute`, once the model's size is known."""
@@ -95,8 +102,11 @@ class ThreadRuntime:
             return function()
         return await self._run_in_pool(self._compute_pool, function)
 
+    async def run_read(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
+        return await self._run_in_pool(self._read_pool, function) if byte_count else function()
+
     def close(self) -> None:
-        for pool in (self._blocking_pool, self._compute_pool):
+        for pool in (self._blocking_pool, self._compute_pool, self._read_pool):
             pool.shutdown(cancel_futures=True)
 
     async def _run_in_pool(self, pool: ThreadPoolExecutor, function: Callable[[], ResultT]) -> ResultT:
