@@ -7,6 +7,7 @@ call them together. Tensors move in ranges of rows, so that none need be whole. 
 import functools
 import itertools
 import math
+import weakref
 from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import TypeVar
 
@@ -49,7 +50,11 @@ class ShardGroup:
         """Has the sharded tensors."""
         self._module = module
         self._boxes = self._exchange_boxes(shards) if shards else {}
-        self.ranks.collective_functions |= {"gather": self._gather_source_rows, "hash": self._hash_shards}
+        # A bound method would make `ranks` keep the module and the sources alive.
+        self.ranks.collective_functions |= {
+            "gather": functools.partial(ShardGroup._gather_source_rows, weakref.proxy(self)),
+            "hash": functools.partial(ShardGroup._hash_shards, weakref.proxy(self)),
+        }
 
     @property
     def is_sharded(self) -> bool:
