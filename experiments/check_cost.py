@@ -23,6 +23,8 @@ from swarmledger.transfer import chunks, decoding
 
 TIMED_FUNCTIONS = [
     (stage, "_run_computation", ""),
+    (native.kernels, "encode_batches", "second encoding"),
+    (native.kernels, "merge_batches", "second merge"),
     (chunks.LoadedChunks, "verify_buffers", "input digests"),
     (blocks, "compute_checksums", "block checksums"),
     (decoding, "measure_distances", "distance"),
@@ -44,6 +46,9 @@ def _add_timer(function: Any, label: str, directory: Path) -> Any:
     def call_function(*arguments: Any, **options: Any) -> Any:
         started_at, result = time.thread_time(), function(*arguments, **options)
         seconds, name = time.thread_time() - started_at, label or "NumPy sample"
+        if label.startswith("second"):
+            # The call has both runs. Its self-test and its checksums count only half.
+            seconds /= 2
         if not label and native.is_enabled():
             # A peer without the checks would make one of the two runs.
             is_merge = "batch" in getattr(arguments[0], "func", arguments[0]).__name__
