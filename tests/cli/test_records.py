@@ -209,6 +209,7 @@ def test_model_that_is_pruned_during_verification_is_not_missing(cli, entries, m
         last_entries = database.read_entries(LAST_ROUND, LAST_ROUND)
     with closing(sqlite3.connect("site/data/ledger.sqlite3", isolation_level=None)) as connection:
         connection.execute("DELETE FROM entries WHERE round = ?", [LAST_ROUND])
+    Path("site/data/last-commit").unlink()
 
     def commit_last_round(reader, advance):
         with closing(Database(LocalDisk(Path("site/data")))) as database:
