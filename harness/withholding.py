@@ -75,6 +75,9 @@ def list_withholding_errors(
             allowed, required = (
                 _find_exposures(trained, limits, is_certain=is_certain) for is_certain in (False, True)
             )
+            # A leader of 0.5.0 counts a shrunk matrix as trained, so this reason is not required.
+            unshrunk = _omit_shrunk_changes(trained, base_model[name], [update[name] for update in updates], runs[name])
+            allowed |= _find_exposures(unshrunk, limits, is_certain=False)
             selected = [item.select_matrix(name) for item in repeats]
             may_expose, must_expose = _check_differences(
                 entry, name, base_model[name], updates, selected, limits, runs[name]
@@ -178,6 +181,25 @@ def _is_decayed(base: Array, values: Array, step_count: int, is_certain: bool) -
     else:
         tolerance = 4 * max(step_count, _DEFAULT_STEP_COUNT) * rounding_error
     return bool(factor > 0 and np.all(abs(new - factor * old) <= tolerance * abs(old)))
+
+
+def _omit_shrunk_changes(changes: _Changes, base: Array, updates: Sequence[Array], runs: Sequence[Run]) -> _Changes:
+    """A step that only clamps the matrix or moves it toward zero hides no other.
+
+    A peer must recognize one that moves every element toward zero. It may accept a run that is clamped, or in which no
+    element moves outward to more than half of the largest step.
+    """
+    old = base.astype(np.float64).ravel()
+    is_certain, is_possible = np.ones((2, len(updates)), bool)
+    for index, update in enumerate(updates):
+        new = update.astype(np.float64).ravel()
+        for before, after in ((old[run.start : run.stop], new[run.start : run.stop]) for run in runs):
+            is_changed, is_inward = after != before, (after - before) * before < 0
+            is_certain[index] &= len(before) >= 32 and is_inward.all() and before.min() < 0 < before.max()
+            is_near_zero = 2 * abs(after[is_changed & ~is_inward]) <= abs(after - before).max()
+            is_clamped = np.array_equal(after, before.clip(after.min(), after.max()))
+            is_possible[index] &= is_near_zero.all() or is_clamped
+    return changes._replace(lower=changes.lower * ~is_possible, upper=changes.upper * ~is_certain)
 
 
 def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_certain: bool) -> set[str]:

@@ -8,8 +8,10 @@
 
 **Fix.** The peak covers only the changed elements. The constant's dither is clamped, as that of an unchanged run already was, and still rounds to the constant. The codes at a given scale are the same, so the references and 0.5.0 compute the same model. A site of 0.5.0 still states the large peak, so all sites need the fix.
 
-**Open.** If the mask value itself changes, as under weight decay, it sets the step again. The error is within the bound, which is relative to the largest change, but the other elements do not train. The leader cannot withhold such a vector, because a summary states only its largest change, and 0.5.0 would read any further flag as rounding noise.
+**A mask value that changes,** as under weight decay, sets the step again, and the other elements did not train. No step can serve both: a code has 82 bits, and changes of 3e35 and 1e-3 are 128 bits apart. So the site's own peer refuses the update, and names the tensor (`check_vector_resolution`). Only an element that is large in the base model counts, so a diverged update is still an outlier. The round in which all sites first set such a value loses that vector's other changes.
 
-**Cost.** None.
+**Rejected.** The leader cannot withhold the vector, because a summary states only its largest change. Submitting the mask value unchanged would train the rest, but would silently drop a change that may be intended.
 
-**Tests.** The tests with large constants in `tests/merge/test_invariants.py` cover every encoding and float dtype, for vectors and matrices. Only secure vectors failed them.
+**Cost.** 0.006 ms for a vector of 1,024 elements. Such a trainer now stops with an error.
+
+**Tests.** The tests with large constants in `tests/merge/test_invariants.py` cover every encoding and float dtype, for vectors and matrices. Only secure vectors failed them. `tests/peer/test_large_vector_values.py` has the refusal.

@@ -90,11 +90,16 @@ The upgrade's own entry follows format 5, and counts. So it must wait for a merg
 
 The check of requests and a fixed table for format 5 need no new format, and should come first. **Finished studies** get the rule with their upgrade.
 
-### 7. A secure round withholds a vector that it cannot resolve
+### 7. What a round merges and withholds
 
-**Bug.** A mask value of about 1e20 that itself changes, as under weight decay, silently stops the training of its vector's other elements.
+| Bug | Rule |
+|---|---|
+| A site refuses an update whose vector has a changing mask value of 1e20. | A vector gets two steps: one for the elements above 2^24 in the base model, and one for the others. Every member can derive that partition. |
+| Only the leader applies the rule for shrunk matrices, and vectors have none. | A header gets `shrunk_tensors`, for matrices and vectors. Voters require the result. |
+| An update at hundreds of median distances is merged at full weight ([the attempt](bug-distant-update-is-merged.md)). | A setting `max_influence` scales down an update whose `matrix_distance` times its share of the samples exceeds that multiple of the median. It is separate from `max_distance_ratio`. A secure site must encode again, as after a new scale. |
+| A sum shows an embedding row that one site changes. | Optional, because most rare rows would stop training: the sites first sum only their row flags, and then send 0 for rows with fewer than *k* sites. That takes a second masked sum in each round. |
 
-**Rule.** An update's summary has each vector's median change, and the leader withholds the vector as `inaccurate` if the step is larger. 0.5.0 reads every spare bit of that summary, so this needs the format. Check first what the median reveals about one site.
+No format hides booleans or sign updates in one upload ([why](bug-open-limits-of-sums.md)).
 
 **Finished studies** merge nothing.
 

@@ -1,5 +1,6 @@
 """Every encoding keeps the bits of unchanged values and the sign of non-negative tensors."""
 
+import contextlib
 from unittest import mock
 
 import msgspec
@@ -12,6 +13,8 @@ from swarmledger.merge.codecs import COMPRESSION_NAMES, create_codec
 from swarmledger.merge.ring import codec as ring_codec
 from swarmledger.merge.ring import lanes, payloads
 from swarmledger.merge.ring.fitting import find_inaccurate_matrices
+from swarmledger.merge.ring.segments import RingLayout
+from swarmledger.merge.ring.summary import check_vector_resolution
 from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError
 from tests.merge.helpers import FLOAT_NAMES, create_layout, split_chunks
 from tests.merge.ring_rounds import RingRound
@@ -245,9 +248,19 @@ def test_matrix_with_large_constants_is_trained_or_withheld(encoding, dtype_name
         assert measure_relative_error(base, updates, merged) < max_error
 
 
-@pytest.mark.xfail(strict=True, reason="a vector has one step, and a summary states only its largest change")
-def test_vector_with_a_decaying_mask_value_is_trained_in_a_secure_round():
-    (base, *updates), is_constant = create_models_with_constants("F32", (700,), float(np.finfo("f4").min), 0)
+@pytest.mark.parametrize("dtype_name", ["F32", "F64"])
+@pytest.mark.parametrize("exponent", range(8, 39, 2))
+def test_vector_with_a_decaying_mask_value_is_trained_or_refused_in_a_secure_round(dtype_name, exponent):
+    (base, *updates), is_constant = create_models_with_constants(dtype_name, (700,), -(10.0**exponent), 0)
     for update in updates:
         update["w"][is_constant] *= 0.999
-    assert np.any(merge_updates(SECURE_ENCODINGS[0], base, updates)["w"][~is_constant] != base["w"][~is_constant])
+    ring_round = RingRound(base, updates)
+    for chunks in ring_round.chunks.values():
+        results = ring_round.codec.measure_chunks(dict(enumerate(chunks)), ring_round.base_chunks, 1)
+        refusal = pytest.raises(SchemaError, match="tensor 'w' has a large value that changes")
+        with refusal if exponent > 14 else contextlib.nullcontext():
+            check_vector_resolution(RingLayout(ring_round.layout), [item.measurement for item in results.values()])
+    if exponent <= 14:
+        merged = merge_updates(SECURE_ENCODINGS[0], base, updates)
+        models = [{"w": item["w"][~is_constant]} for item in (base, *updates, merged)]
+        assert measure_relative_error(models[0], models[1:-1], models[-1]) < 0.05

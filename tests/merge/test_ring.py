@@ -445,7 +445,8 @@ def test_the_summary_of_1000_tensors_has_less_than_a_byte_for_each():
     run_sizes = [run.code_range.stop - run.code_range.start for runs in layout.matrix_runs for run in runs]
     peaks = run_amplitudes * generator.uniform(4.2, 4.9, len(run_sizes))
     vector_peaks = amplitudes[layout.run_vectors]
-    measurement = Measurement(run_sizes * run_amplitudes**2, peaks, vector_peaks, [(peak, 0) for peak in vector_peaks])
+    roundings, changes = [(peak, 0) for peak in vector_peaks], [(0, peak) for peak in vector_peaks]
+    measurement = Measurement(run_sizes * run_amplitudes**2, peaks, vector_peaks, roundings, changes)
     assert len(encode_summary(layout, [measurement])) < 900
 
 

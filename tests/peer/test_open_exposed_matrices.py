@@ -4,26 +4,18 @@ import numpy as np
 import pytest
 
 from tests.peer.test_contributions import SETTINGS, submit_weights
-from tests.peer.test_decayed_matrices import apply_weight_decay, is_decayed
 from tests.peer.test_repeated_matrices import BASE, create_steps, create_updates
 from tests.peer.test_sum_combinations import submit_steps
 from tests.support.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16-bit rounding gives each element another decay rate")
-def test_undeclared_weight_decay_of_a_16_bit_matrix_is_recognized():
-    assert is_decayed(apply_weight_decay(BASE["weight"], rate=1e-4), dtype="BF16")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Adam's normalized L2 term is no multiple of the base")
-def test_undeclared_l2_penalty_of_adam_is_recognized():
-    gradient = 1e-4 * BASE["weight"]
-    assert is_decayed(BASE["weight"] - 1e-3 * gradient / (np.abs(gradient) + 1e-8), step_count=1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only step_count bounds the rounding errors")
-def test_undeclared_weight_decay_of_many_unreported_steps_is_recognized():
-    assert is_decayed(apply_weight_decay(BASE["weight"], 3000, 1e-6))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any change of a vector counts as a contribution")
+def test_undeclared_weight_decay_does_not_hide_the_only_site_that_trains_a_vector(create_cluster):
+    weights = BASE | {"norm": np.linspace(0.5, 1.5, 64, dtype="f4")}
+    cluster, steps = create_cluster(3, weights=weights, secure_aggregation=True, **SETTINGS), create_steps(3, 1)
+    steps[0]["norm"] = np.random.default_rng(0).normal(0, 0.01, 64)
+    steps[1]["norm"] = steps[2]["norm"] = -1e-3 * weights["norm"]
+    assert not submit_steps(cluster, steps)["norm"].any()
 
 
 @pytest.mark.slow

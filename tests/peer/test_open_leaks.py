@@ -30,19 +30,6 @@ def test_two_consecutive_sums_do_not_reveal_the_step_of_an_absent_site(create_cl
     assert np.linalg.norm(difference - steps[3]["weight"]) > 0.5 * np.linalg.norm(steps[3]["weight"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step is no multiple of the base model")
-@pytest.mark.parametrize(
-    "step",
-    [-1e-3 * np.sign(BASE["weight"]), BASE["weight"].clip(-0.15, 0.15) - BASE["weight"]],
-    ids=["l2_penalty_of_adam", "clamp"],
-)
-def test_undeclared_step_without_data_does_not_hide_the_only_site_that_trains_a_matrix(create_cluster, step):
-    cluster = create_cluster(3, weights=BASE, secure_aggregation=True, **SETTINGS)
-    steps = create_steps(3, 1)
-    steps[0]["weight"] = steps[1]["weight"] = step
-    assert not submit_steps(cluster, steps)["weight"].any()
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no entry precedes round 1 to record short-lived keys")
 def test_identity_key_does_not_reproduce_the_pair_masks_of_round_1():
     study = Study(3, secure_aggregation=True)

@@ -20,7 +20,7 @@ from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunks
 from swarmledger.merge.ring import decoding, lanes, payloads, rotation, vectors
 from swarmledger.merge.ring.decoding import PayloadDecoding
 from swarmledger.merge.ring.payloads import NON_NEGATIVE_UNIT, WITHHELD_FACTOR, PayloadEncoding
-from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, create_decay_mask
+from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, create_decay_mask, create_shrinkage_mask
 from swarmledger.merge.ring.segments import RingLayout, VectorRun, get_ring_layout
 from swarmledger.merge.ring.summary import Measurement, decode_summaries, encode_summary
 from swarmledger.merge.rules import create_rule
@@ -143,7 +143,7 @@ class RingCodec:
         for index, job in jobs.items():
             figures: list[Any] = job.figures.tolist()
             squared_distance = self._validate_chunk(index, job.chunk, job.base, sample_count, sum(figures[::2]))
-            measurement = Measurement(figures[::2], figures[1::2], [], [])
+            measurement = Measurement(figures[::2], figures[1::2], [], [], [])
             if self._ring_layout.vector_runs[index]:
                 differences = self._measure_vectors(measurement, index, job.chunk, job.base)
                 if scale:
@@ -162,11 +162,13 @@ class RingCodec:
         """`profiles` and `groups` map members' names to their updates and to their groups."""
         weights = np.array([self._compute_weight(item.sample_count, item.distance) for item in profiles.values()])
         summaries = decode_summaries(self._ring_layout, [item.amplitudes for item in profiles.values()])
+        decayed_matrices = [item.decayed_matrices for item in profiles.values()]
         return WeightedUpdates(
             self._ring_layout,
             {name: item.sample_count for name, item in profiles.items()},
             np.array([groups[name] for name in profiles], np.intp),
-            create_decay_mask(self._ring_layout, [item.decayed_matrices for item in profiles.values()]),
+            create_decay_mask(self._ring_layout, decayed_matrices),
+            create_shrinkage_mask(self._ring_layout, decayed_matrices),
             *(weights[:, None] * figures for figures in summaries),
         )
 
@@ -296,6 +298,7 @@ class RingCodec:
                 difference = vectors.subtract_with_dither(values, base_values, vectors.create_vector_noise(values))
                 measurement.vector_peaks.append(float(np.abs(difference).max(where=values != base_values, initial=0)))
                 measurement.vector_roundings.append(vectors.measure_rounding(values, base_values))
+                measurement.vector_changes.append(vectors.measure_changes(values, base_values))
                 differences[run.vector] = difference
         return differences
 

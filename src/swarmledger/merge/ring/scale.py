@@ -55,6 +55,7 @@ class WeightedUpdates(NamedTuple):
     sample_counts: dict[str, int]
     group_indices: NDArray[np.intp]
     is_decayed: NDArray[np.bool]
+    is_shrunk: NDArray[np.bool]
     peaks: FloatArray
     norms: FloatArray
     vector_peaks: FloatArray
@@ -72,6 +73,15 @@ def create_decay_mask(layout: RingLayout, decayed_matrices: list[tuple[int, ...]
     for row, indices in zip(is_decayed, decayed_matrices, strict=True):
         row[[index for index in indices if 0 <= index < len(row)]] = True
     return is_decayed
+
+
+def encode_shrunk_matrices(indices: set[int]) -> tuple[int, ...]:
+    """Return the items of `decayed_matrices` for the shrunk matrices. Release 0.5.0 ignores a negative item."""
+    return tuple(~index for index in sorted(indices))
+
+
+def create_shrinkage_mask(layout: RingLayout, decayed_matrices: list[tuple[int, ...]]) -> NDArray[np.bool]:
+    return create_decay_mask(layout, [tuple(~item for item in items) for items in decayed_matrices])
 
 
 def encode_scale(scale: RingScale) -> bytes:

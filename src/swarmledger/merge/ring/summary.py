@@ -19,7 +19,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
-from swarmledger.merge.schema import SchemaError
+from swarmledger.merge.ring.vectors import MAX_CHANGE_RATIO
+from swarmledger.merge.schema import SchemaError, describe_tensor
 
 # The table has only exact operations, so that every voter computes the same bounds. It spans a float32's differences,
 # and the rotation of the largest difference that the kernels allow.
@@ -41,6 +42,7 @@ class Measurement(NamedTuple):
     peaks: list[float]
     vector_peaks: list[float]
     vector_roundings: list[tuple[float, float]]
+    vector_changes: list[tuple[float, float]]
 
 
 class Summaries(NamedTuple):
@@ -57,7 +59,7 @@ class Summaries(NamedTuple):
 
 def encode_summary(layout: RingLayout, measurements: Sequence[Measurement]) -> bytes:
     """Return the summary of an update, given the measurements of all its chunks in order."""
-    energies, run_peaks, vector_run_peaks, run_roundings = (
+    energies, run_peaks, vector_run_peaks, run_roundings, _ = (
         np.array([*itertools.chain(*figures)], np.float64) for figures in zip(*measurements, strict=True)
     )
     peak_levels = _find_peak_levels(run_peaks, layout.run_segments, layout.segment_count)
@@ -87,6 +89,19 @@ def decode_summaries(layout: RingLayout, summaries: Sequence[bytes]) -> Summarie
         vector_peaks,
         vector_peaks * (vector_levels < _ROUNDING_FLAG),
     )
+
+
+def check_vector_resolution(layout: RingLayout, measurements: Sequence[Measurement]) -> None:
+    """Raise SchemaError if the change of a large value would truncate the codes of its vector's other elements to 0."""
+    run_changes = np.reshape([item for measurement in measurements for item in measurement.vector_changes], (-1, 2))
+    changes = np.zeros((layout.vector_count, 2))
+    np.maximum.at(changes, layout.run_vectors, run_changes)
+    for index in np.flatnonzero((changes[:, 1] > 0) & (changes[:, 0] / MAX_CHANGE_RATIO > changes[:, 1])):
+        raise SchemaError(
+            f"{describe_tensor(layout.vector_names[index])} has a large value that changes by {changes[index, 0]:.3g}, "
+            f"so a secure sum cannot resolve its other changes of up to {changes[index, 1]:.3g}; exclude that tensor "
+            "from weight decay, or keep its large values in a separate tensor"
+        )
 
 
 def _find_peak_levels(run_peaks: FloatArray, run_parts: NDArray[np.intp], part_count: int) -> NDArray[np.intp]:

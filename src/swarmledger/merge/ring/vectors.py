@@ -31,6 +31,10 @@ _DITHER_WIDTH = 1 - 2.0**-16
 _FLOAT32_EPSILON = 2.0**-23
 # In units of an element's precision. Noise that moves an element further also changes it at the other sites.
 _MAX_ROUNDING_RATIO = 2.0**10
+# An element above this magnitude is a *large value*, such as a mask's.
+_MAX_ORDINARY_MAGNITUDE = 2.0**24
+# A fitted step is up to 2^-52 of the vector's largest change, so a change this much smaller spans 256 steps.
+MAX_CHANGE_RATIO = 2.0**44
 # A float takes two lanes, because the variances in one tensor can differ by a factor of 10^10.
 _HIGH_LANE_UNIT = float(MAX_WIDE_CODE + 1)
 MAX_FLOAT_CODE = MAX_WIDE_CODE * _HIGH_LANE_UNIT
@@ -78,6 +82,13 @@ def measure_rounding(values: NDArray[Any], base: NDArray[Any]) -> tuple[float, f
     noise_epsilon, is_beyond_precision = min(epsilon, _FLOAT32_EPSILON), changes > epsilon * magnitudes
     changes[changes > _MAX_ROUNDING_RATIO * noise_epsilon * magnitudes] = np.inf
     return float(changes.max(where=is_beyond_precision, initial=0)), noise_epsilon * min(float(magnitudes.max()), 1.0)
+
+
+def measure_changes(values: NDArray[Any], base: NDArray[Any]) -> tuple[float, float]:
+    """Return the largest change of the elements that are large values in `base`, and that of the other elements."""
+    changes = np.abs(np.subtract(values, base, dtype=np.float64))
+    is_large = np.abs(base, dtype=np.float64) > _MAX_ORDINARY_MAGNITUDE
+    return float(changes.max(where=is_large, initial=0)), float(changes.max(where=~is_large, initial=0))
 
 
 def encode_floats(differences: NDArray[np.float64], factor: float) -> NDArray[np.int64]:

@@ -72,6 +72,8 @@ class ExposureRule(NamedTuple):
         layout = updates.layout
         withheld: dict[str, WithholdingReason] = dict.fromkeys(find_inaccurate_matrices(scale, updates), "inaccurate")
         withheld |= dict.fromkeys(repeated_names, "repeated_update")
+        # A shrunk matrix needs to be hidden, but hides no other. Voters do not require this, since 0.5.0 may lead.
+        withheld |= self.find_exposed_matrices(updates._replace(is_decayed=updates.is_decayed | updates.is_shrunk))
         withheld |= self.find_exposed_matrices(updates)
         layer_reasons = {layer: reason for name, reason in withheld.items() if (layer := _get_layer_name(name))}
         changed_names = {layout.matrix_names[index] for index in np.flatnonzero(updates.norms.any(axis=0))}

@@ -17,6 +17,7 @@ from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
+from swarmledger.masking.shrinkage import ShrinkageDetector
 from swarmledger.masking.sketches import ChunkSketch, compute_chunk_sketches, encode_sketch
 from swarmledger.masking.weight_decay import find_undecayed_matrices
 from swarmledger.merge import delta
@@ -24,9 +25,9 @@ from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import LaneSecrets
 from swarmledger.merge.ring.lanes import read_last_lane, sum_lanes
-from swarmledger.merge.ring.scale import RingScale
+from swarmledger.merge.ring.scale import RingScale, encode_shrunk_matrices
 from swarmledger.merge.ring.segments import get_ring_layout
-from swarmledger.merge.ring.summary import Measurement
+from swarmledger.merge.ring.summary import Measurement, check_vector_resolution
 from swarmledger.merge.schema import Buffer, SchemaError
 from swarmledger.merge.steps import run_batch
 from swarmledger.round.checks.health import MismatchError
@@ -121,6 +122,7 @@ class StagedSubmission(Submission):
         self._measurements: dict[int, Measurement] = {}
         self._sketches: dict[int, ChunkSketch] = {}
         self._undecayed_names: set[str] = set()
+        self._shrinkage_detector = ShrinkageDetector(get_ring_layout(self._layout))
 
     async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
         self._base_hash, self._step_count = base.model_hash, request.step_count or 0
@@ -130,7 +132,10 @@ class StagedSubmission(Submission):
             self.distance = distance
         self.index_digest = header.index_digest
         measurements = [self._measurements[index] for index in range(self._layout.chunk_count)]
+        check_vector_resolution(get_ring_layout(self._layout), measurements)
         matrix_names = get_ring_layout(self._layout).matrix_names
+        decayed_indices = [index for index, name in enumerate(matrix_names) if name not in self._undecayed_names]
+        shrunk_indices = self._shrinkage_detector.find_shrunk_matrices().difference(decayed_indices)
         return msgspec.structs.replace(
             header,
             distance=distance,
@@ -138,9 +143,7 @@ class StagedSubmission(Submission):
             matrix_distance=round_up_distance(header.matrix_distance),
             index_digest=header.index_digest and HIDDEN_INDEX_DIGEST,
             sketch=encode_sketch(self._sketches[index] for index in range(self._layout.chunk_count)),
-            decayed_matrices=tuple(
-                index for index, name in enumerate(matrix_names) if name not in self._undecayed_names
-            ),
+            decayed_matrices=(*decayed_indices, *encode_shrunk_matrices(shrunk_indices)),
         )
 
     async def mask_staged_chunks(self, masked: MaskedUpdate) -> None:
@@ -258,6 +261,7 @@ class StagedSubmission(Submission):
                 if any(run.name not in self._undecayed_names for run in layout.matrix_runs[index]):
                     names = find_undecayed_matrices(layout, index, chunk, bases[index], self._step_count)
                     self._undecayed_names.update(names)
+                self._shrinkage_detector.add_chunk(index, chunk, bases[index])
             self._sketches.update(compute_chunk_sketches(layout, chunks, bases))
 
 

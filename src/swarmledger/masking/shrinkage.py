@@ -1,0 +1,75 @@
+"""Recognizes a step that may have no data in it, such as a clamp or a penalty that Adam normalizes.
+
+Every member can compute such a step from the base model, so it hides no other site's. A gradient from data moves about
+half of the elements away from zero, and these steps do not. A weak gradient can remain, so the step still needs to be
+hidden itself. journal/bug-adam-l2-penalty-counts-as-a-contribution.md has the measurements.
+"""
+
+import numpy as np
+
+from swarmledger.merge import native
+from swarmledger.merge.ring.segments import FloatArray, RingLayout
+from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
+
+# A gradient moves this many elements toward zero with a probability of 2^-32.
+_MIN_ELEMENT_COUNT = 32
+# Momentum makes the elements oscillate around zero. A penalty that causes this also moves an element of up to 4 times
+# the oscillation's amplitude by twice that amplitude.
+_NEAR_ZERO_RATIO, _MIN_STEP_RATIO = 4, 2
+_NEAR_ZERO_COUNT = 16
+# A trained run usually fails on this prefix, which saves a pass over its elements.
+_PREFIX_LENGTH = 256
+
+
+class ShrinkageDetector:
+    """Classifies the matrices of one update. Several threads may add chunks at once."""
+
+    def __init__(self, layout: RingLayout) -> None:
+        self._layout = layout
+        self._shrunk_names: set[str] = set()
+        self._trained_names: set[str] = set()
+
+    def add_chunk(self, index: int, chunk: Buffer, base: Buffer) -> None:
+        for run in self._layout.matrix_runs[index]:
+            if run.name not in self._trained_names:
+                dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
+                arrays = (np.frombuffer(memoryview(data)[run.byte_range], dtype) for data in (chunk, base))
+                with np.errstate(all="ignore"):
+                    result = is_shrunk(*arrays)
+                if result is not None:
+                    (self._shrunk_names if result else self._trained_names).add(run.name)
+
+    def find_shrunk_matrices(self) -> set[int]:
+        names = self._shrunk_names - self._trained_names
+        return {index for index, name in enumerate(self._layout.matrix_names) if name in names}
+
+
+def is_shrunk(values: FloatArray, base_values: FloatArray) -> bool | None:
+    """Return whether `values` are only clamped or moved toward zero, or None if too few elements have changed."""
+    if _has_trained_prefix(values[:_PREFIX_LENGTH].astype(np.float64), base_values[:_PREFIX_LENGTH].astype(np.float64)):
+        return False
+    bit_type = f"u{values.itemsize}"
+    if not (is_changed := values.view(bit_type) != base_values.view(bit_type)).any():
+        return None
+    changed, base = values[is_changed].astype(np.float64), base_values[is_changed].astype(np.float64)
+    steps = changed - base
+    is_outward = (steps * base >= 0) & (steps != 0)
+    if len(values) - len(changed) >= _MIN_ELEMENT_COUNT:
+        clamp_bounds = np.where(steps < 0, float(values.max()), float(values.min()))
+        if np.array_equal(changed, clamp_bounds):
+            return True
+    if len(changed) < _MIN_ELEMENT_COUNT:
+        return False if is_outward.any() else None
+    amplitude, magnitudes = np.abs(changed).max(where=is_outward, initial=0), np.abs(base)
+    # A short run may have no other element within the amplitude's range.
+    near_zero_limit = max(_NEAR_ZERO_RATIO * amplitude, np.partition(magnitudes, _NEAR_ZERO_COUNT)[_NEAR_ZERO_COUNT])
+    is_oscillation = np.abs(steps).max(where=magnitudes <= near_zero_limit, initial=0) >= _MIN_STEP_RATIO * amplitude
+    is_small = _NEAR_ZERO_RATIO * amplitude < magnitudes.max()
+    # If all elements have one sign, a gradient can move them all toward zero.
+    return bool(is_oscillation and is_small and base.min() < 0 < base.max())
+
+
+def _has_trained_prefix(values: FloatArray, base: FloatArray) -> bool:
+    """Return whether large elements have grown to more values than the two bounds of a clamp."""
+    has_grown = np.abs(values) > np.maximum(np.abs(base), np.abs(base).max() / 2)
+    return len(set(values[has_grown].tolist())) > 2

@@ -1,0 +1,24 @@
+"""A vector has one step in a secure round, and the change of a large value makes it too coarse."""
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from swarmledger.errors import RequestError
+from tests.peer.test_contributions import SETTINGS
+from tests.peer.test_repeated_matrices import BASE, create_steps
+from tests.peer.test_sum_combinations import submit_steps
+
+
+def test_update_whose_mask_value_decays_is_refused_until_that_value_is_constant(create_cluster):
+    # The mask value is in another chunk than the trained element.
+    bias, step = np.zeros((2, 40_000), "f4")
+    bias[0], step[-1] = -1e30, 1e-3
+    cluster = create_cluster(3, weights=BASE | {"logits": bias}, secure_aggregation=True, **SETTINGS)
+    cluster[0].wait_for_state("ready")
+    body = safetensors.numpy.save(BASE | {"logits": bias * np.float32(0.999) + step})
+    with pytest.raises(RequestError, match=r"tensor 'logits' has a large value that changes by 1e\+27") as error:
+        cluster[0].put_update(1, body, base_model_hash=cluster[0].get_entry(0)["model_hash"], sample_count=100)
+    assert error.value.code == "invalid_update"
+    steps = {index: item | {"logits": step} for index, item in create_steps(3, 1).items()}
+    assert submit_steps(cluster, steps)["logits"] == pytest.approx(3 * step)
