@@ -11,6 +11,7 @@
 | A read error made the peer accept updates again. | Any error emptied the table of decisions. | Errors count per version, and `unreadable` forbids. |
 | A worker with its own session and environment survived. | Nothing linked it to the run once its parent had ended. | The runner is a subreaper, and marks itself with a value of `RLIMIT_LOCKS` that every descendant inherits, in case it is killed. A list of the workers, written every 2 s, missed the newest ones. |
 | An update that the peer had accepted before the revocation was merged. | Only a new submission was checked. | The peer withdraws its pending update when it reads the decision. A merge that has begun may still include it. |
+| After the command had returned, the pending update of the same code in another study was merged, in 4 of 4 attempts. | Only the named study was notified. The others read the decision every 2 s. | The command notifies every study that is not suspended. |
 | A restore undid revocations of code and tokens. | Both were rolled back with the directory. | A restore suspends them until `confirm-permissions`. |
 
 The runner now also waits for the whole process group after SIGTERM. A trainer under `sh run.sh` had lost its 10 s, because the shell exits at once. Its test showed a second cause: the agent revoked the token before the SIGTERM arrived, so a trainer could fail with 401 first. Only forbidden code now loses its token before it has ended.

@@ -258,3 +258,22 @@ def test_pending_update_of_revoked_code_is_not_merged(create_consortium, code_di
     merged_names = {update["member"] for update in study[0].get_entry(round_number)["updates"]}
     assert merged_names == {peer.name for peer in study[1:]}
     assert study[0].request("GET", f"/v1/rounds/{round_number}/update")["state"] == "excluded"
+
+
+def test_revocation_withdraws_the_pending_updates_of_all_studies(create_consortium, code_directory):
+    consortium, code = create_consortium(2), {"command": ["python", "train.py"]}
+    peers = [create_study(consortium, name, code_directory, code=code, round_interval_seconds=600)[0] for name in "abc"]
+
+    def submit_pending_update(peer):
+        round_number, code_hash = (status := peer.get_status())["committed_round"] + 1, status["code"]["hash"]
+        body = safetensors.numpy.save(compute_update(create_weights(), peer.name, round_number))
+        query = {"base_model_hash": peer.get_entry(round_number - 1)["model_hash"], "code_hash": code_hash}
+        wait_until(lambda: peer.put_update(round_number, body, sample_count=100, **query))
+        return round_number
+
+    # The peer also polls the decisions, which could hide the fault in one attempt.
+    for _ in range(3):
+        round_numbers = list(map(submit_pending_update, peers))
+        run_json_command("code", "revoke", peers[0].path)
+        assert not any(peer.has_update(number) for peer, number in zip(peers, round_numbers, strict=True))
+        approve_code(peers[0])

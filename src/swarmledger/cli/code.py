@@ -6,6 +6,7 @@ import re
 import shlex
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -29,12 +30,14 @@ from swarmledger.ledger.code import compute_code_hash, find_code_hash, get_signa
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.settings import StudyCode, StudySettings
 from swarmledger.ledger.shared_files import list_earlier_codes
-from swarmledger.site.directory import DRAFT_NAME, Site, read_genesis
+from swarmledger.site.directory import DRAFT_NAME, SUSPENSION_NAME, Site, read_genesis
+from swarmledger.site.studies import list_voting_paths
 from swarmledger.text import escape_text, format_approval, format_bytes, format_list
 
 _COPY_TIMEOUT_SECONDS = 600.0
 _PREFIX_LENGTH = 16
 _STATUS_TIMEOUT_SECONDS = 10.0
+_NOTIFICATION_THREAD_COUNT = 32
 
 study_argument = click.argument("study_directory", metavar="STUDY_DIR", type=DIRECTORY)
 code_argument = click.argument("code_directory", metavar="DIR", type=DIRECTORY)
@@ -173,7 +176,7 @@ def revoke_code(study_directory: Path, hash_prefix: str | None, as_json: bool) -
             study.approvals.revoke_code(code, study.name)
         # A hung peer must not delay the stop.
         runs = stop_revoked_runs(Site(study.site.root_path), code_hash)
-        versions = _notify_peer(study)
+        versions = _notify_all_studies(study)
         if code_hash in versions and versions[code_hash]["approval"] != "revoked":
             raise SwarmLedgerError(f"the running peer does not read the decisions in {study.site.root_path.absolute()}")
         wait_for_stopped_runs(runs)
@@ -292,6 +295,19 @@ def _notify_peer(study: _Study) -> dict[str, dict[str, Any]]:
         return study.fetch_versions().index_by_hash()
     except SwarmLedgerError:
         return {}
+
+
+def _notify_all_studies(study: _Study) -> dict[str, dict[str, Any]]:
+    """Like `_notify_peer`, and the site's other studies also read the decision. A suspended one has no update."""
+
+    def notify_study(path: Path) -> None:
+        with contextlib.suppress(SwarmLedgerError, OSError):
+            if path.name != study.name and not (path / SUSPENSION_NAME).exists():
+                ApiConnection.from_site(path).request_json("GET", "/v1/code", None, _STATUS_TIMEOUT_SECONDS)
+
+    with ThreadPoolExecutor(_NOTIFICATION_THREAD_COUNT) as executor:
+        executor.map(notify_study, list_voting_paths(Site(study.site.root_path)))
+        return _notify_peer(study)
 
 
 def _select_revocable_code(study: _Study, hash_prefix: str | None) -> tuple[str, StudyCode | None]:
