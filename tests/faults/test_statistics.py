@@ -251,3 +251,13 @@ def test_renamed_array_is_recognized_by_its_values(create_cluster, is_in_entry):
         assert_refused(cluster[0], "invalid_statistics", "another name", "second", {"other": [1], "renamed": values})
     submit_concurrently(cluster.peers, "second", [{"ages": [40, 50, 60]}] * 4)
     assert get_sums(cluster[3], "second") == {"ages": [160, 200, 240]}
+
+
+@pytest.mark.slow
+def test_equal_small_counts_do_not_block_a_statistic_of_more_sites(create_cluster):
+    cluster = create_cluster(4, start_paused=True)
+    arrays = [{"scanners": count, "has_modality": [1] * 20} for count in (1, 3, 2)]
+    submit_concurrently(cluster.peers[:3], "equipment", arrays, members=[peer.name for peer in cluster[:3]])
+    arrays = [{"deaths": count, "has_label": [1] * 20} for count in (14, 9, 2, 7)]
+    submit_concurrently(cluster.peers, "outcomes", arrays)
+    assert get_sums(cluster[3], "outcomes") == {"deaths": 32, "has_label": [4] * 20}

@@ -4,8 +4,9 @@ import itertools
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
-from swarmledger.peer.statistic_exposure import isolates_sites
+from swarmledger.peer.statistic_exposure import find_aliases, isolates_sites
 
 
 def create_statistic(row):
@@ -30,3 +31,16 @@ def test_exactly_the_totals_that_isolate_one_or_two_sites_are_refused():
                 assert results[-1] == has_isolated_pair(np.array([*accepted, row], float))
                 accepted += [] if results[-1] else [row]
     assert 0.2 < np.mean(results) < 0.8
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [450, 65, 7],
+        [0.1],
+        [32768],
+        pytest.param([522], marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be by chance")),
+    ],
+)
+def test_renamed_values_are_recognized(values):
+    assert find_aliases("renamed", values, [{"counts": values, "other": [1]}]) == {"renamed", "counts"}

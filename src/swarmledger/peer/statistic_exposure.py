@@ -15,6 +15,8 @@ from swarmledger.ledger.statistics import ArrayValues, add_payloads, decode_tota
 from swarmledger.masking.statistics import mask_payload
 
 _ZERO_TOLERANCE = 1e-9
+# Unrelated small counts are often equal at some site, and one site's refusal prevents the total.
+_MIN_IDENTIFYING_BITS = 16
 
 
 def isolates_sites(
@@ -46,8 +48,10 @@ def recover_own_arrays(signer: Signer, study_id: bytes, statistic: Statistic, ma
 
 
 def find_aliases(name: str, values: Sequence[float], own_arrays: Sequence[Mapping[str, Sequence[float]]]) -> set[str]:
-    """Return `name`, and the names under which this site has submitted `values`. Zeros identify no quantity."""
-    return {name, *(alias for arrays in own_arrays for alias, item in arrays.items() if item == values and any(item))}
+    """Return `name`, and the names under which this site has submitted `values`, unless that may be by chance."""
+    if sum(value.as_integer_ratio()[0].bit_length() for value in set(values)) < _MIN_IDENTIFYING_BITS:
+        return {name}
+    return {name, *(alias for arrays in own_arrays for alias, item in arrays.items() if item == values)}
 
 
 def _create_rows(statistics: Sequence[Statistic], get_site_id: Callable[[Key], Key]) -> NDArray[np.float64]:
