@@ -74,6 +74,64 @@ def test_trainer_of_a_consortium_has_shared_memory_and_no_study_token(create_con
     assert (agent.data_path / "result").read_text() == "['trainer.token'] True"
 
 
+@pytest.mark.parametrize(
+    ("has_other_files", "study_name"),
+    [
+        (False, "first"),
+        (True, "second"),
+        pytest.param(
+            True,
+            "first",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later directory has no mount"),
+        ),
+    ],
+)
+def test_trainer_sees_no_token_of_another_study(
+    create_consortium, create_agent, code_directory, has_other_files, study_name
+):
+    """Each trainer lists the work directory once both run. The second study is created after the first one's start."""
+    (code_directory / "run.sh").write_text("""
+        cd "$DATA_DIRECTORY"; touch "$1.started"
+        until test -e second.started; do sleep 0.05; done
+        (cd "$WORK_PATH"; find * -name '*.token' -o -name scan) | cut -d / -f 1 > "$1.new"; mv "$1.new" "$1"
+        exec sleep 600
+    """)
+    consortium, other_names = create_consortium(1), {"scan"} if has_other_files else set()
+    (work_path := consortium[0].path / "agent").mkdir()
+    for name in other_names:
+        (work_path / name).touch()
+    agent = create_agent(consortium[0], environment={"WORK_PATH": str(work_path)}, slots=2).start()
+    for name in ("first", "second"):
+        create_study(consortium, name, code_directory, code={"command": ["sh", "run.sh", name]})
+        wait_until((agent.data_path / f"{name}.started").exists, f"the trainer of {name}")
+    wait_until((result_path := agent.data_path / study_name).exists, "the result")
+    assert set(result_path.read_text().split()) == {study_name, *other_names}
+
+
+@pytest.mark.parametrize(
+    "other_name",
+    [
+        "api.pem",
+        pytest.param(
+            "notes.txt",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced file loses its mount"),
+        ),
+    ],
+)
+def test_renewed_tls_key_stays_hidden(site_path, tmp_path, other_name):
+    (directory := tmp_path / "tls").mkdir()
+    for name in ("api.key", other_name):
+        (directory / name).touch()
+    with (site_path / "peer.toml").open("a") as file:
+        file.write('api_tls_certificate = "../tls/api.pem"\napi_tls_key = "../tls/api.key"\n')
+    command = create_shell_command(site_path, "echo started; read line; cat tls/api.key")
+    with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout.readline() == "started\n"
+        (directory / "new.key").write_text("secret")
+        (directory / "new.key").rename(directory / "api.key")
+        assert process.communicate("\n")[0] == ""
+
+
 def test_secrets_stay_hidden_behind_links_and_after_their_replacement(site_path, tmp_path):
     (site_path / "identity.key").rename(tmp_path / "moved.key")
     (site_path / "identity.key").symlink_to(tmp_path / "moved.key")

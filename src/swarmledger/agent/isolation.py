@@ -104,9 +104,7 @@ def _hide_paths(hidden_paths: set[Path], visible_paths: set[Path]) -> None:
 def main() -> None:
     (hidden_texts, visible_texts), command = json.loads(sys.argv[1]), sys.argv[2:]
     try:
-        # A cluster's node may have none of the site's files.
-        if hidden_paths := set(map(Path, filter(os.path.exists, hidden_texts))):
-            _hide_paths(hidden_paths, set(map(Path, visible_texts)))
+        _hide_paths(set(map(Path, filter(os.path.exists, hidden_texts))), set(map(Path, visible_texts)))
     except (OSError, AttributeError) as error:
         print(
             f"cannot hide the site's key from the trainer ({error}); permit user namespaces for this user, or confine "

@@ -38,6 +38,7 @@ class RunSpecification(msgspec.Struct, frozen=True):
     revoked_at: datetime.datetime | None
     """The code's last revocation before the start."""
     hidden_paths: list[str] = []
+    hidden_work_paths: list[str] = []
     visible_paths: list[str] = []
     """The arguments of `create_isolated_command`."""
     certificate_path: str | None = None

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 from swarmledger.agent.access import check_access_config, choose_url
 from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.launchers import create_launchers
-from swarmledger.agent.site_paths import check_isolation
+from swarmledger.agent.site_paths import OWNER_NAME, check_isolation
 from swarmledger.agent.slots import assign_slots
 from swarmledger.agent.study import StudyTrainer
 from swarmledger.client.http import ApiConnection
@@ -88,7 +88,10 @@ class Agent:
             except BlockingIOError:
                 raise SwarmLedgerError(f"an agent is already running on {self._site.path}") from None
             self._work_path.mkdir(mode=0o700, parents=True, exist_ok=True)
-            owner_path, owner = self._work_path / ".site", f"{self._site.config.name} in {self._genesis.settings.name}"
+            owner_path, owner = (
+                self._work_path / OWNER_NAME,
+                f"{self._site.config.name} in {self._genesis.settings.name}",
+            )
             if not owner_path.exists():
                 write_file(owner_path, owner.encode())
             if (actual_owner := read_text(owner_path)) != owner:

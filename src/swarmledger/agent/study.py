@@ -12,7 +12,7 @@ from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.launchers import Launcher
 from swarmledger.agent.permission import CURRENT_STATES, ENDED_STATES, can_start_trainer, find_prohibition
 from swarmledger.agent.runs import KILL_TIMEOUT_SECONDS, RunResult, RunSpecification, create_run, find_newest_run
-from swarmledger.agent.site_paths import list_hidden_paths, list_visible_paths
+from swarmledger.agent.site_paths import list_hidden_paths, list_hidden_work_paths, list_visible_paths
 from swarmledger.agent.slots import SlotRequest
 from swarmledger.client.http import ApiConnection
 from swarmledger.code.approvals import ApprovalStore
@@ -156,6 +156,7 @@ class StudyTrainer:
                 environment,
                 self._revoked_at,
                 hidden_paths=list_hidden_paths(root_path) if config.hide_site_directory else [],
+                hidden_work_paths=list_hidden_work_paths(root_path, self._work_path),
                 visible_paths=list_visible_paths(root_path, self._site_path, self._work_path),
                 certificate_path=None if certificate_path is None else str(certificate_path),
             )
