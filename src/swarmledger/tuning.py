@@ -269,6 +269,10 @@ MAX_ENTRY_REPLY_BYTES = MIB
 KEPT_DIFFERENCE_COUNT = 3
 # A peer votes on a synced difference if it is at most this part of the model. It then writes both, one after the other.
 MAX_STORED_DIFFERENCE_FRACTION = 1 / 3
+# From this size on, a model's fsync dominates its commit, so the `int8` codes of 16-bit floats qualify too. See
+# journal/native-secure-rounds.md.
+SLOW_SYNC_MODEL_BYTES = 64 * MIB
+MAX_LARGE_DIFFERENCE_FRACTION = 0.55
 # The full file follows in windows of this size. Two of them delay another fsync by 0.06 s on a disk of 125 MiB/s.
 WRITEBACK_WINDOW_BYTES = 4 * MIB
 # How many members outside the neighbors a stalled download asks at a time.

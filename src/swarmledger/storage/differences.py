@@ -32,7 +32,9 @@ _CHUNK_OVERHEAD_BYTES = 64
 def compute_difference_capacity(layout: ModelLayout, encoding: str) -> int:
     """Return the size of a difference file, or 0 if a difference in `encoding` is not much smaller than the model."""
     byte_count = estimate_update_size(layout, encoding)
-    if encoding == "lossless" or byte_count > tuning.MAX_STORED_DIFFERENCE_FRACTION * layout.data_size:
+    is_large = layout.data_size >= tuning.SLOW_SYNC_MODEL_BYTES
+    max_fraction = tuning.MAX_LARGE_DIFFERENCE_FRACTION if is_large else tuning.MAX_STORED_DIFFERENCE_FRACTION
+    if encoding == "lossless" or byte_count > max_fraction * layout.data_size:
         return 0
     return _get_header_size(layout) + int(_CAPACITY_FACTOR * byte_count) + _CHUNK_OVERHEAD_BYTES * layout.chunk_count
 
@@ -105,6 +107,9 @@ class DifferenceWriter:
         self.is_writable = False
         records = [self._records[index][0] for index in range(self._layout.chunk_count)]
         self.file.write(0, b"".join([_PREFIX.pack(_MAGIC, self.base_hash), *records]))
+        # The deltas of a 16-bit model may fill only half of the capacity, and the file stays for several rounds.
+        if self._capacity_bytes - self._end_offset > max(self._capacity_bytes // 3, tuning.MAX_BATCH_BYTES):
+            self.file.resize(self._end_offset)
         self.file.sync()
 
 
