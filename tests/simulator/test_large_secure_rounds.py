@@ -51,12 +51,13 @@ def withhold_masked_sums(session):
     session.serve_chunks = serve_only_update
 
 
-def test_sent_chunks_and_the_inputs_of_a_decided_list_are_freed():
+def test_sent_and_added_chunks_and_the_inputs_of_a_decided_list_are_freed():
     async def run_scenario(study):
         await restart_as_large_study(study)
         counts, site, next_round = count_masked_chunks(), study.sites[0], study.checker.state.round + 1
         owned_count = site.peer.data.session._chunk_count // 4
-        await wait_until(study, lambda: list_held_chunks(site) == [owned_count] * 4, "only the owned chunks")
+        expected_counts = [0, *[owned_count] * 3]
+        await wait_until(study, lambda: sorted(list_held_chunks(site)) == expected_counts, "only the others' inputs")
         staged = site.peer.data.session._aggregation._publisher._submission.chunks
         assert {chunk.encoding for chunk in staged.load_chunks([0, 1])} == {"lossless"}
         held_counts = []

@@ -138,6 +138,8 @@ class MaskedAggregation:
         sites = {self.get_object_id(item.update_id): key for key, item in announcements.items() if item}
         reducer = self._reducer
         self._publisher.require_chunks(reducer.list_unadded_chunks() if reducer else [])
+        if reducer is not None:
+            self._publisher.free_chunks(reducer.list_summed_chunks)
         self._publisher.advance_upload()
         self._seeds.fetch_shares(sites | (reducer.listed_sites if reducer else {}))
         if reducer is not None:

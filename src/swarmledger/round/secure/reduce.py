@@ -84,6 +84,10 @@ class MaskedReducer:
     def list_unadded_chunks(self) -> list[int]:
         return list(self._masked_sum.find_missing(self._added_chunks))
 
+    def list_summed_chunks(self, object_id: bytes) -> list[int]:
+        """Return the chunks of the update `object_id` that this peer has added to the masked sum."""
+        return [*filter(self._masked_sum.__contains__, self._added_chunks)] if object_id in self.listed_sites else []
+
     def free_inputs(self) -> bool:
         """Free the updates' chunks that are in a file, once no other list can need them. Return whether any was."""
         if self._decided_holders is None or self._added_chunks or not self.has_masked_sums:

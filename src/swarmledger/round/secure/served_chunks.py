@@ -1,7 +1,7 @@
-"""The masked chunks of a site's update. Those in a file are freed once they are sent.
+"""The masked chunks of a site's update. Those in a file are freed once they are sent or added.
 
 The kernel would write them to the disk, ahead of the files that the round must sync. The staged update gives them
-again if another owner needs them. See journal/large-secure-rounds.md.
+again for another owner or list. See journal/large-secure-rounds.md.
 """
 
 import itertools
@@ -33,10 +33,13 @@ class ServedChunks(ChunkSet):
         self._freed_indices.update(indices := list(indices))
         super().remove_chunks(indices)
 
+    def free_spilled_chunks(self, indices: Iterable[int]) -> None:
+        self.remove_chunks(self.list_spilled_indices(indices))
+
     def load_chunks(self, indices: Sequence[int]) -> list[EncodedChunk]:
         """Only a reply calls this."""
         chunks = super().load_chunks(indices)
-        self.remove_chunks(self.list_spilled_indices(indices))
+        self.free_spilled_chunks(indices)
         return chunks
 
     async def wait_for_chunks(self, indices: list[int], timeout_seconds: float | None) -> bool:

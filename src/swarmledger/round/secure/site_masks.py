@@ -95,7 +95,7 @@ class PairMasks:
     async def precompute_masks(self, runtime: Runtime) -> None:
         """Compute the masks from the last chunk to the first, because a running upload computes the first ones."""
         ring, payload_bytes = self._ring, self._ring.narrowest_codec.payload_bytes
-        # In a file, the chunks that this site adds as an owner remain, and the others are freed once they are sent.
+        # The chunks in a file are freed once they are sent or added, so it needs space only for a backlog.
         kept_bytes = payload_bytes // (1 if self.scratch.has_memory_for(payload_bytes) else len(self._masks) + 1)
         await runtime.run_blocking(functools.partial(self.scratch.prepare_space, kept_bytes))
         if native.HAS_BATCH_KERNELS and len(self._masks) <= _MAX_UNSTORED_MASK_COUNT:

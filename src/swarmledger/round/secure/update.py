@@ -328,6 +328,11 @@ class UpdatePublisher:
         if self._submission is not None and self._submission.masked is not None:
             self._submission.masked.chunks.require_chunks(indices)
 
+    def free_chunks(self, list_summed_chunks: Callable[[bytes], list[int]]) -> None:
+        """Free the chunks in a file that this peer has added as their owner. The argument takes their object ID."""
+        if self._submission is not None and (masked := self._submission.masked) is not None:
+            masked.chunks.free_spilled_chunks(list_summed_chunks(self._object_id))
+
     def close(self) -> None:
         self._job.cancel()
         if self._submission is not None and self._submission.masked is not None:
