@@ -49,13 +49,14 @@ def test_masks_equal_those_of_the_library(monkeypatch, lane_count, chunk_index, 
     generator = random.Random(lane_count)
     masks = [Mask(generator.randbytes(32), index % 2 == 0) for index in range(mask_count)]
     payload = bytearray(generator.randbytes(LANE_BYTES * lane_count))
-    expected_payload, narrow_payload = payload.copy(), payload.copy()
+    expected_payload, narrow_payloads = payload.copy(), {bits: payload.copy() for bits in (128, 256)}
     seeds, are_added = b"".join(mask.seed for mask in masks), bytes(mask.is_added != is_removal for mask in masks)
-    native.batch.add_keystreams(((narrow_payload, chunk_index),), seeds, are_added, False)
+    for vector_bits, narrow_payload in narrow_payloads.items():
+        native.batch.add_keystreams(((narrow_payload, chunk_index),), seeds, are_added, vector_bits)
     apply_masks({chunk_index: payload}, masks, is_removal=is_removal)
     monkeypatch.setattr(native, "HAS_BATCH_KERNELS", False)
     apply_masks({chunk_index: expected_payload}, masks, is_removal=is_removal)
-    assert payload == narrow_payload == expected_payload
+    assert payload == narrow_payloads[128] == narrow_payloads[256] == expected_payload
 
 
 @pytest.mark.parametrize(("payload_size", "seed_size"), [(7, 32), (6, 31), (6, 64)])

@@ -236,7 +236,7 @@ static PyMethodDef methods[] = {
 };
 
 #ifdef HAS_VECTOR_KERNELS
-static int has_wide_aes;
+static int aes_vector_bits;
 
 /* Takes a tuple of (payload, chunk index), the concatenated seeds, and for each seed a byte that is 0 to subtract it.
  * A fourth argument of False selects the kernel without AVX-512.
@@ -245,8 +245,8 @@ static PyObject *call_add_keystreams(PyObject *module, PyObject *arguments) {
     PyObject *tuple, *result = NULL;
     Py_buffer seeds, is_added;
     RangeList list = {0};
-    int allows_vaes = 1;
-    if (!PyArg_ParseTuple(arguments, "O!y*y*|p", &PyTuple_Type, &tuple, &seeds, &is_added, &allows_vaes)) return NULL;
+    int max_vector_bits = 512;
+    if (!PyArg_ParseTuple(arguments, "O!y*y*|i", &PyTuple_Type, &tuple, &seeds, &is_added, &max_vector_bits)) return NULL;
     if (parse_ranges(&list, tuple, "(w*L)")) {
         int is_valid = seeds.len == SEED_BYTES * is_added.len;
         Py_ssize_t keystream_size = 0;
@@ -258,7 +258,7 @@ static PyObject *call_add_keystreams(PyObject *module, PyObject *arguments) {
         for (Range *range = list.ranges; is_valid && range < list.ranges + list.count; range++)
             add_keystreams(
                 range->buffer.buf, range->buffer.len, range->offset, seeds.buf, is_added.buf, is_added.len,
-                has_wide_aes && allows_vaes
+                Py_MIN(aes_vector_bits, max_vector_bits)
             );
         if (state) PyEval_RestoreThread(state);
         result = is_valid ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "a payload or a seed has a wrong size");
@@ -283,7 +283,7 @@ PyMODINIT_FUNC PyInit__batch(void) {
     unsigned int eax, ebx, ecx, edx;
     int has_vaes = __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx) && ecx & bit_VAES;
     has_vector_digests = !!__builtin_cpu_supports("avx2");
-    has_wide_aes = has_avx512 && has_vaes;
+    aes_vector_bits = !has_vaes ? 128 : has_avx512 ? 512 : 256;
     int has_aes_ni = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("aes");
     if (module && has_aes_ni && PyModule_AddFunctions(module, vector_methods) < 0) Py_CLEAR(module);
 #endif

@@ -17,5 +17,5 @@ static inline size_t get_digest_work_size(size_t size) { return size / 32 + 32; 
 void compute_digest(uint8_t *digest, const uint8_t *data, size_t size, uint8_t *work_space);
 void add_keystreams(
     uint8_t *payload, size_t size, uint32_t chunk_index, const uint8_t *seeds, const uint8_t *is_added, size_t count,
-    int uses_vaes
+    int vector_bits
 );

@@ -1,4 +1,4 @@
-/* Adds the masks of secure aggregation to a payload, with the VAES instructions of AVX-512, or with AES-NI and AVX2.
+/* Adds the masks of secure aggregation to a payload, with VAES and AVX-512, or with AVX2 and either VAES or AES-NI.
  *
  * A mask is the keystream of masking/seeds.py: AES-256 of the 12-byte chunk index and a 4-byte block counter that
  * starts at 2, both big-endian. ring/lanes.py describes the payload. Nothing branches on a seed or on the
@@ -135,20 +135,44 @@ AES_NI static void write_keystream(__m128i *output, const Mask *mask, uint32_t c
     }
 }
 
-/* `mask_tile` without AVX-512. */
-AES_NI static void mask_tile_with_aes_ni(
-    uint8_t *payload, size_t low_offset, size_t high_offset, size_t count, uint32_t chunk_index, const Mask *masks,
-    size_t mask_count
+/* `write_keystream` with two cipher blocks per vector, which is twice as fast on Zen 3. */
+__attribute__((target("aes,vaes,avx2"))) static void write_keystream_with_vaes(
+    __m128i *output, const Mask *mask, uint32_t chunk_index, size_t offset, size_t size
 ) {
-    __m128i low_blocks[4 * TILE_LANE_COUNT / CIPHER_BLOCK_BYTES];
-    __m128i high_blocks[2 * TILE_LANE_COUNT / CIPHER_BLOCK_BYTES + STEP_VECTOR_COUNT];
+    const __m256i byte_swap = _mm256_broadcastsi128_si256(_mm_set_epi32(0x0C0D0E0F, 0x08090A0B, 0x04050607, 0x00010203));
+    uint32_t first_counter = FIRST_COUNTER + offset / CIPHER_BLOCK_BYTES;
+    __m256i counters = _mm256_set_epi32(first_counter + 1, chunk_index, 0, 0, first_counter, chunk_index, 0, 0);
+    for (size_t first = 0; first * CIPHER_BLOCK_BYTES < offset % CIPHER_BLOCK_BYTES + size; first += 2 * STEP_VECTOR_COUNT) {
+        __m256i blocks[STEP_VECTOR_COUNT], round_key = _mm256_broadcastsi128_si256(mask->round_keys[0]);
+        UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++) {
+            blocks[i] = _mm256_shuffle_epi8(counters, byte_swap) ^ round_key;
+            counters = _mm256_add_epi32(counters, _mm256_set_epi32(2, 0, 0, 0, 2, 0, 0, 0));
+        }
+        _Pragma("GCC unroll 1") for (int round = 1; round < ROUND_KEY_COUNT - 1; round++) {
+            round_key = _mm256_broadcastsi128_si256(mask->round_keys[round]);
+            UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++) blocks[i] = _mm256_aesenc_epi128(blocks[i], round_key);
+        }
+        round_key = _mm256_broadcastsi128_si256(mask->round_keys[ROUND_KEY_COUNT - 1]);
+        UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++)
+            _mm256_storeu_si256((__m256i *)(output + first) + i, _mm256_aesenclast_epi128(blocks[i], round_key));
+    }
+}
+
+/* `mask_tile` without AVX-512. */
+AES_NI static void mask_tile_with_avx2(
+    uint8_t *payload, size_t low_offset, size_t high_offset, size_t count, uint32_t chunk_index, const Mask *masks,
+    size_t mask_count, int uses_vaes
+) {
+    __auto_type write_blocks = uses_vaes ? write_keystream_with_vaes : write_keystream;
+    _Alignas(32) __m128i low_blocks[4 * TILE_LANE_COUNT / CIPHER_BLOCK_BYTES];
+    _Alignas(32) __m128i high_blocks[2 * TILE_LANE_COUNT / CIPHER_BLOCK_BYTES + 2 * STEP_VECTOR_COUNT];
     Uint32 *restrict low = (Uint32 *)(payload + low_offset);
     Uint16 *restrict high = (Uint16 *)(payload + high_offset);
     const Uint32 *low_terms = (const Uint32 *)low_blocks;
     const Uint16 *high_terms = (const Uint16 *)((const uint8_t *)high_blocks + high_offset % CIPHER_BLOCK_BYTES);
     for (const Mask *mask = masks; mask < masks + mask_count; mask++) {
-        write_keystream(low_blocks, mask, chunk_index, low_offset, 4 * count);
-        write_keystream(high_blocks, mask, chunk_index, high_offset, 2 * count);
+        write_blocks(low_blocks, mask, chunk_index, low_offset, 4 * count);
+        write_blocks(high_blocks, mask, chunk_index, high_offset, 2 * count);
         /* Subtracting a term is adding it to the complement, and taking the complement again. */
         uint32_t flip = mask->is_added ? 0 : UINT32_MAX;
         for (size_t i = 0; i < count; i++) {
@@ -159,10 +183,10 @@ AES_NI static void mask_tile_with_aes_ni(
     }
 }
 
-/* Adds or subtracts the keystream of each of the `count` seeds. */
+/* Adds or subtracts the keystream of each of the `count` seeds. `vector_bits` is the width of the AES instructions. */
 void add_keystreams(
     uint8_t *payload, size_t size, uint32_t chunk_index, const uint8_t *seeds, const uint8_t *is_added, size_t count,
-    int uses_vaes
+    int vector_bits
 ) {
     Mask masks[MAX_PASS_MASK_COUNT];
     size_t lane_count = size / PAYLOAD_LANE_BYTES;
@@ -174,9 +198,9 @@ void add_keystreams(
         }
         for (size_t lane = 0; lane < lane_count; lane += TILE_LANE_COUNT) {
             size_t tile_count = lane_count - lane < TILE_LANE_COUNT ? lane_count - lane : TILE_LANE_COUNT;
-            (uses_vaes ? mask_tile : mask_tile_with_aes_ni)(
-                payload, 4 * lane, 4 * lane_count + 2 * lane, tile_count, chunk_index, masks, mask_count
-            );
+            size_t low = 4 * lane, high = 4 * lane_count + 2 * lane;
+            if (vector_bits == 512) mask_tile(payload, low, high, tile_count, chunk_index, masks, mask_count);
+            else mask_tile_with_avx2(payload, low, high, tile_count, chunk_index, masks, mask_count, vector_bits == 256);
         }
     }
 }
