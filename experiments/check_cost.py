@@ -18,7 +18,7 @@ from typing import Any
 from swarmledger.merge import native
 from swarmledger.round import blocks
 from swarmledger.round.checks import self_test, stage
-from swarmledger.round.secure import reduce, update
+from swarmledger.round.secure import reduce
 from swarmledger.transfer import chunks, decoding
 
 TIMED_FUNCTIONS = [
@@ -29,8 +29,7 @@ TIMED_FUNCTIONS = [
     (blocks, "compute_checksums", "block checksums"),
     (decoding, "measure_distances", "distance"),
     (self_test, "run_self_test", "self-test"),
-    (reduce, "apply_checksums", "checksum lane"),
-    (update, "apply_checksums", "checksum lane"),
+    (reduce, "remove_checksums", "checksum lane"),
 ]
 _seconds = collections.defaultdict[str, float](float)
 _lock = threading.Lock()

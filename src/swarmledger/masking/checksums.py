@@ -1,17 +1,15 @@
 """The checksum of a masked payload: its last lane, which is otherwise 0, holds the sum of the other lanes modulo 2^48.
 
 The checksum is linear, so it survives the masks and the owner's sum, and reveals nothing that the sum does not.
+`RingCodec.measure_chunks` writes it.
 """
 
 from collections.abc import Sequence
 
-from swarmledger.merge.ring.lanes import LANE_BITS, LANE_BYTES, read_last_lane, sum_lanes
+from swarmledger.merge.ring.lanes import read_last_lane, sum_lanes, write_last_lane
 
 
-def apply_checksums(payloads: Sequence[bytearray], *, is_removal: bool = False) -> None:
-    """Add each payload's checksum to its last lane, or subtract it. That lane is then 0 unless a lane was changed."""
+def remove_checksums(payloads: Sequence[bytearray]) -> None:
+    """Subtract each payload's checksum from its last lane, which is then 0 unless a lane was changed."""
     for payload, total in zip(payloads, sum_lanes(payloads), strict=True):
-        low_end = 4 * len(payload) // LANE_BYTES
-        lane = 2 * read_last_lane(payload) - total if is_removal else total
-        data = (lane % 2**LANE_BITS).to_bytes(LANE_BYTES, "little")
-        payload[low_end - 4 : low_end], payload[-2:] = data[:4], data[4:]
+        write_last_lane(payload, 2 * read_last_lane(payload) - total)

@@ -6,6 +6,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "batch.h"
 #include "crc.h"
 
 enum { MAX_JOB_BUFFER_COUNT = 8, SCRATCH_ALIGNMENT = 64 };
@@ -16,7 +17,7 @@ enum { MAX_GROUP_COUNT = 256 };
 
 typedef struct {
     Py_buffer buffers[MAX_JOB_BUFFER_COUNT];
-    int type, sign;
+    int type, sign, computes_digests;
     double result;
     Py_ssize_t stride;
     PayloadEncoding encoding;
@@ -31,6 +32,7 @@ typedef struct {
     int (*parse_job)(PyObject *arguments, Job *job);
     void (*run_job)(Job *job, void *scratch);
     PyObject *(*build_result)(Job *job);
+    size_t extra_held_bytes; /* added to MIN_RELEASED_BYTES for a kernel that only reads */
 } Kernel;
 
 static Bytes get_bytes(const Py_buffer *buffer) { return (Bytes){buffer->buf, (size_t)buffer->len}; }
@@ -64,7 +66,7 @@ static PyObject *run_jobs(PyObject *tuple, Kernel kernel) {
     PyObject *results = memory ? PyList_New(count) : is_valid ? PyErr_NoMemory() : NULL;
     if (results) {
         void *scratch = (void *)(((uintptr_t)memory + SCRATCH_ALIGNMENT - 1) & -(uintptr_t)SCRATCH_ALIGNMENT);
-        PyThreadState *state = byte_count < MIN_RELEASED_BYTES ? NULL : PyEval_SaveThread();
+        PyThreadState *state = byte_count < MIN_RELEASED_BYTES + kernel.extra_held_bytes ? NULL : PyEval_SaveThread();
         for (Py_ssize_t i = 0; i < count; i++) kernel.run_job(&jobs[i], scratch);
         if (state) PyEval_RestoreThread(state);
     }
@@ -79,6 +81,9 @@ static PyObject *run_jobs(PyObject *tuple, Kernel kernel) {
 }
 
 static PyObject *build_none(Job *job) { Py_RETURN_NONE; }
+
+/* A double holds every lane exactly. */
+static PyObject *build_lane(Job *job) { return PyLong_FromDouble(job->result); }
 
 static int is_run_valid(const Py_buffer *data, const Py_buffer *base, int type) {
     return type >= 0 && type <= F16 && base->len && base->len % get_width(type) == 0 && data->len == base->len &&
@@ -131,6 +136,14 @@ static int is_matrix_run_valid(MatrixRun run, Py_ssize_t chunk_size, Py_ssize_t 
            run.first_column < run.row_size && run.row_size < INT64_C(1) << 56;
 }
 
+static int has_vector_digests(void) {
+#ifdef HAS_VECTOR_KERNELS
+    return !!__builtin_cpu_supports("avx2");
+#else
+    return 0;
+#endif
+}
+
 static int parse_encoding(PyObject *arguments, Job *job) {
     Py_buffer *payload = job->buffers, *figures = payload + 1, *chunk = payload + 2, *base = payload + 3;
     Py_buffer *factors = payload + 4, *digests = payload + 5, *signs = payload + 6, *flag_key = payload + 7;
@@ -138,8 +151,8 @@ static int parse_encoding(PyObject *arguments, Job *job) {
     PyObject *runs;
     int code_bits, has_row_flags, is_clipped;
     if (!PyArg_Parse(
-            arguments, "(w*w*y*y*Sy*y*y*y*ipp)", payload, figures, chunk, base, &runs, factors, digests, signs, flag_key,
-            &code_bits, &has_row_flags, &is_clipped
+            arguments, "(w*w*y*y*Sy*y*y*y*ippp)", payload, figures, chunk, base, &runs, factors, digests, signs, flag_key,
+            &code_bits, &has_row_flags, &is_clipped, &job->computes_digests
         ))
         return 0;
     Py_ssize_t run_count = PyBytes_GET_SIZE(runs) / sizeof(MatrixRun);
@@ -150,22 +163,32 @@ static int parse_encoding(PyObject *arguments, Job *job) {
     int is_valid = count_lane_fields(code_bits) && chunk->len == base->len && base->len <= INT32_MAX &&
                    figures->len == 16 * run_count && factors->len == 8 * run_count &&
                    digests->len == NOISE_KEY_BYTES * run_count && flag_key->len == NOISE_KEY_BYTES;
+    if (job->computes_digests) is_valid &= !digests->readonly && has_vector_digests();
     for (Py_ssize_t i = 0; is_valid && i < run_count; i++)
         is_valid = is_matrix_run_valid(encoding->runs[i], base->len, signs->len);
     if (!check_arguments(is_valid)) return 0;
     PayloadCounts counts = count_payload_items(encoding);
-    job->scratch_size = counts.scratch_size;
+    job->scratch_size = Py_MAX(counts.scratch_size, get_digest_work_size(base->len));
     return check_arguments(
         payload->len % LANE_BYTES == 0 && (!payload->len || encoding->lane_count >= counts.packed_count + counts.flag_count)
     );
 }
 
 static void run_encoding(Job *job, void *scratch) {
-    encode_payload(job->buffers[0].buf, job->buffers[1].buf, scratch, &job->encoding);
+    const PayloadEncoding *encoding = &job->encoding;
+#ifdef HAS_VECTOR_KERNELS
+    for (size_t i = 0; job->computes_digests && i < encoding->run_count; i++) {
+        MatrixRun run = encoding->runs[i];
+        size_t size = run.count * get_width((ElementType)run.type);
+        compute_digest((uint8_t *)encoding->digests + DIGEST_BYTES * i, encoding->chunk + run.offset, size, scratch);
+    }
+#endif
+    encode_payload(job->buffers[0].buf, job->buffers[1].buf, scratch, encoding);
+    job->result = (double)sum_lanes(get_bytes(&job->buffers[0]));
 }
 
 static PyObject *call_encode_payloads(PyObject *module, PyObject *jobs) {
-    return run_jobs(jobs, (Kernel){parse_encoding, run_encoding, build_none});
+    return run_jobs(jobs, (Kernel){parse_encoding, run_encoding, build_lane});
 }
 
 static int parse_accumulation(PyObject *arguments, Job *job) {
@@ -187,13 +210,10 @@ static int parse_payload(PyObject *payload, Job *job) {
     return PyArg_Parse(payload, "y*", &job->buffers[0]) && check_arguments(job->buffers[0].len % LANE_BYTES == 0);
 }
 
-/* A double holds every lane exactly. */
 static void run_lane_sum(Job *job, void *scratch) { job->result = (double)sum_lanes(get_bytes(&job->buffers[0])); }
 
-static PyObject *build_lane(Job *job) { return PyLong_FromDouble(job->result); }
-
 static PyObject *call_sum_lanes(PyObject *module, PyObject *payloads) {
-    return run_jobs(payloads, (Kernel){parse_payload, run_lane_sum, build_lane});
+    return run_jobs(payloads, (Kernel){parse_payload, run_lane_sum, build_lane, 1 << 20});
 }
 
 #ifdef HAS_AVX2_DISPATCH

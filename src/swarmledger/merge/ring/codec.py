@@ -106,15 +106,17 @@ class RingCodec:
         scale: RingScale | None = None,
         distance: float = 0.0,
         secrets: LaneSecrets = _NO_SECRETS,
+        has_checksums: bool = False,
     ) -> dict[int, MeasuredChunk]:
         """Validate and measure `chunks`, by their indices. One native call encodes the matrices of all.
 
         The same rotation gives their unmasked payloads at `scale`, which must have passed `check_scale`, for an update
-        at `distance` from the base model. A payload that leaves the site needs `secrets`.
+        at `distance` from the base model. A payload that leaves the site needs `secrets`. With `has_checksums`, its
+        last lane is that of `masking/checksums.py`.
         """
         matrix_runs, weight = self._ring_layout.matrix_runs, self._compute_weight(sample_count, distance)
-        runs = [memoryview(chunk)[run.byte_range] for index, chunk in chunks.items() for run in matrix_runs[index]]
-        digests, flag_key = iter(hash_chunks(runs)), secrets.flag_seed[:DIGEST_SIZE].ljust(DIGEST_SIZE, b"\0")
+        flag_key = secrets.flag_seed[:DIGEST_SIZE].ljust(DIGEST_SIZE, b"\0")
+        computes_digests = native.is_enabled() and native.HAS_BATCH_DIGESTS
         jobs = {}
         for index, chunk in chunks.items():
             self._layout.check_chunk_size(index, chunk)
@@ -124,6 +126,9 @@ class RingCodec:
                 else WITHHELD_FACTOR
                 for run in matrix_runs[index]
             ]
+            digests = bytearray(DIGEST_SIZE * len(factors))
+            if not computes_digests:
+                digests[:] = b"".join(hash_chunks([memoryview(chunk)[run.byte_range] for run in matrix_runs[index]]))
             jobs[index] = PayloadEncoding(
                 native.allocate_buffer(self.get_payload_size(index) if scale else 0),
                 memoryview(array("d", 2 * factors)),
@@ -131,16 +136,17 @@ class RingCodec:
                 base_chunks[index],
                 self._ring_layout.run_tables[index],
                 array("d", factors).tobytes(),
-                b"".join([next(digests) for _ in factors]),
+                digests,
                 self._signs,
                 flag_key,
                 self.code_bits,
                 self._has_row_flags,
                 is_clipped=weight != sample_count,
+                computes_digests=computes_digests,
             )
-        (native.kernels if native.is_enabled() else payloads).encode_payloads(tuple(jobs.values()))
+        lane_sums = (native.kernels if native.is_enabled() else payloads).encode_payloads(tuple(jobs.values()))
         results = {}
-        for index, job in jobs.items():
+        for (index, job), lane_sum in zip(jobs.items(), lane_sums, strict=True):
             figures: list[Any] = job.figures.tolist()
             squared_distance = self._validate_chunk(index, job.chunk, job.base, sample_count, sum(figures[::2]))
             measurement = Measurement(figures[::2], figures[1::2], [], [], [])
@@ -149,8 +155,11 @@ class RingCodec:
                 if scale:
                     codes = self._encode_vectors(index, job.chunk, job.base, differences, weight, scale, secrets)
                     lanes.write_lanes(job.payload, self._count_packed_lanes(index), codes)
+                    lane_sum += int(codes.sum())
+            if scale and has_checksums:
+                lanes.write_last_lane(job.payload, lane_sum)
             is_one_run = len(matrix_runs[index]) == 1 and not self._ring_layout.vector_runs[index]
-            digest = job.digests if is_one_run else b""
+            digest = bytes(job.digests) if is_one_run else b""
             results[index] = MeasuredChunk(measurement, squared_distance, job.payload or None, digest)
         return results
 

@@ -51,6 +51,11 @@ def read_last_lane(payload: Buffer) -> int:
     return int.from_bytes(payload[low_end - 4 : low_end], "little") | int.from_bytes(payload[-2:], "little") << 32
 
 
+def write_last_lane(payload: bytearray, lane: int) -> None:
+    low_end, data = 4 * len(payload) // LANE_BYTES, (lane % 2**LANE_BITS).to_bytes(LANE_BYTES, "little")
+    payload[low_end - 4 : low_end], payload[-2:] = data[:4], data[4:]
+
+
 def subtract_payload(total: bytearray | memoryview, term: Buffer) -> None:
     _accumulate_payloads([(total, term)], -1)
 

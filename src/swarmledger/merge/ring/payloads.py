@@ -34,6 +34,8 @@ class PayloadEncoding(NamedTuple):
     Unless `payload` is empty, it is filled too, with 0 in the lanes of the other tensors. `runs` is the chunk's
     `RingLayout.run_tables`. Each run has a float64 in `factors`, and the `hash_chunk` of its values in `digests`. With
     WITHHELD_FACTOR, its codes and flags are 0. A clipped update includes a part of the base.
+
+    With `computes_digests`, `digests` is an output. Only the native kernel has that, and needs HAS_BATCH_DIGESTS.
     """
 
     payload: bytearray
@@ -42,12 +44,13 @@ class PayloadEncoding(NamedTuple):
     base: Buffer
     runs: bytes
     factors: Buffer
-    digests: bytes
+    digests: Buffer
     signs: Buffer
     flag_key: bytes
     code_bits: int
     has_row_flags: bool
     is_clipped: bool
+    computes_digests: bool = False
 
 
 class _EncodedRun(NamedTuple):
@@ -58,8 +61,8 @@ class _EncodedRun(NamedTuple):
     flag: int
 
 
-def encode_payloads(jobs: tuple[PayloadEncoding, ...], /) -> list[None]:
-    """The results mean nothing if a value is not finite. A squared distance is then not finite either."""
+def encode_payloads(jobs: tuple[PayloadEncoding, ...], /) -> list[int]:
+    """Return the payloads' `sum_lanes`. If a value is not finite, so is a squared distance, and the rest is void."""
     for job in jobs:
         with np.errstate(all="ignore"):
             table = np.frombuffer(job.runs, np.int64).reshape(-1, 5).tolist()
@@ -72,7 +75,7 @@ def encode_payloads(jobs: tuple[PayloadEncoding, ...], /) -> list[None]:
             job.payload[:] = bytes(len(job.payload))
             lanes.write_lanes(job.payload, 0, lanes.pack_codes(codes, job.code_bits))
             lanes.write_lanes(job.payload, len(job.payload) // lanes.LANE_BYTES - len(flags), flags)
-    return [None] * len(jobs)
+    return lanes.sum_lanes([job.payload for job in jobs])
 
 
 def _encode_run(

@@ -15,7 +15,7 @@ import numpy as np
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.settings import StudySettings
-from swarmledger.masking.checksums import apply_checksums
+from swarmledger.masking.checksums import remove_checksums
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge import native
 from swarmledger.merge.codecs import Codec, MergeInput, batch_encoder, batch_merger, create_codec
@@ -23,7 +23,7 @@ from swarmledger.merge.codecs.batch_encoder import EncodedBatch, EncodingBatch
 from swarmledger.merge.codecs.batch_merger import MergeBatch, MergedBatch
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk, hash_chunks
-from swarmledger.merge.ring.codec import RingCodec
+from swarmledger.merge.ring.codec import LaneSecrets, RingCodec
 from swarmledger.merge.ring.lanes import add_payloads
 from swarmledger.merge.ring.scale import RingScale
 from swarmledger.merge.ring.segments import get_ring_layout
@@ -242,16 +242,14 @@ def _merge_masked_updates(code_bits: int) -> _Stages:
     sums = {index: bytearray(codec.get_payload_size(index)) for index in bases}
     squared_distance = 0.0
     for update, count in zip(updates, _SAMPLE_COUNTS, strict=True):
-        chunks = codec.measure_chunks(update, bases, count, scale).values()
-        payloads = [chunk.payload or bytearray() for chunk in chunks]
-        apply_checksums(payloads)
-        add_payloads(zip(sums.values(), payloads, strict=True))
+        chunks = codec.measure_chunks(update, bases, count, scale, 0.0, LaneSecrets(b"", ()), True).values()
+        add_payloads(zip(sums.values(), (chunk.payload or b"" for chunk in chunks), strict=True))
         squared_distance += sum(chunk.squared_distance for chunk in chunks)
     apply_masks(sums, masks)
     # A wrong keystream would cancel in the merged model.
     yield [*sums.values(), _encode_distance(squared_distance)]
     apply_masks(sums, masks, is_removal=True)
-    apply_checksums([*sums.values()], is_removal=True)
+    remove_checksums([*sums.values()])
     merged = codec.combine_sums(
         {index: [sums[index]] for index in sums}, bases, len(updates), sum(_SAMPLE_COUNTS), scale
     )

@@ -8,7 +8,7 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.masking.checksums import apply_checksums
+from swarmledger.masking.checksums import remove_checksums
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge.manifest import hash_chunks
@@ -162,7 +162,7 @@ class MaskedReducer:
         totals = dict(zip(inputs, sum_payloads([*inputs.values()]), strict=True))
         apply_masks(totals, self._masks, is_removal=True)
         if self._round.state.rules.has_lane_checksums:
-            apply_checksums([*totals.values()], is_removal=True)
+            remove_checksums([*totals.values()])
         return totals
 
     def _combine_chunks(

@@ -13,7 +13,6 @@ import msgspec
 
 from swarmledger import tuning
 from swarmledger.ledger.entry import HIDDEN_INDEX_DIGEST, UpdateHeader
-from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
@@ -225,17 +224,14 @@ class StagedSubmission(Submission):
         codec = self._ring.get_codec(masked.scale) if masked else self._ring.codec
 
         def compute_payloads(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[_ChunkDetails]]:
-            parameters = (masked.scale, masked.distance, masked.secrets) if masked else ()
+            parameters = (masked.scale, masked.distance, masked.secrets, masked.has_checksums) if masked else ()
             selected = {index: chunks[index] for index in bases}
             measured = codec.measure_chunks(selected, bases, self.sample_count, *parameters)
-            payloads = [item.payload or bytearray() for item in measured.values()]
-            if masked and masked.has_checksums:
-                apply_checksums(payloads)
             results = {}
-            for (index, item), payload in zip(measured.items(), payloads, strict=True):
+            for index, item in measured.items():
                 figures = self._compute_figures(index, chunks[index], bases[index], item.squared_distance)
                 details = _ChunkDetails(item.measurement, figures, item.digest)
-                results[index] = ComputedChunk(EncodedChunk(payload, b""), details)
+                results[index] = ComputedChunk(EncodedChunk(item.payload or bytearray(), b""), details)
             use_bases(bases)
             return results
 
