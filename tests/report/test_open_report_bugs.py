@@ -7,6 +7,7 @@ from swarmledger import Client
 from swarmledger.api.warnings.training import check_divergences
 from swarmledger.errors import RequestError
 from tests.ledger.builders import Study, hash_text
+from tests.report.test_content import hide_arrays
 from tests.support.cluster import run_command
 
 
@@ -43,3 +44,9 @@ def test_site_repeats_its_statistic_after_a_key_replacement(create_cluster):
         run_command("member", "replace", peer.path, new_peer.name, new_peer.path / "member.json")
     new_peer.wait_for_state("paused")
     Client(new_peer.path).submit_statistics("cohort", {"labels": [450, 65]})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report compares only totals and equal positions")
+@pytest.mark.parametrize("arrays", [{"flow": [522, 519, 300]}, {"labels": [522, 300], "adult_cases": 519}])
+def test_report_hides_one_of_two_cells_with_a_small_difference(arrays):
+    assert hide_arrays(**arrays) != arrays
