@@ -9,6 +9,7 @@ import pytest
 
 from swarmledger.client.http import ApiConnection, HttpStatusError
 from tests.agent.studies import approve_code, create_study, get_agent_states, propose_code, wait_for_agent_state
+from tests.support.agents import is_process_alive
 from tests.support.certificates import Authority
 from tests.support.cluster import run_command, run_json_command, wait_until
 
@@ -147,3 +148,16 @@ def test_agent_refuses_invalid_settings_at_its_start(create_cluster, create_agen
         agent = create_agent(cluster[1], **config).start()
         assert agent.process.wait(60) == 1
         assert message in agent.log_path.read_text()
+
+
+def test_stop_by_the_runner_after_new_code_is_no_crash(create_cluster, create_agent, code_directory):
+    peer = create_cluster(1, close_early=True)[0]
+    propose_code(peer, code_directory)
+    agent = create_agent(peer).start()
+    runner_pid = psutil.Process(agent.wait_for_run(1)["pid"]).ppid()
+    agent.process.send_signal(signal.SIGSTOP)
+    propose_code(peer, code_directory, "python train.py second")
+    wait_until(lambda: not is_process_alive(runner_pid), "the end of the first run")
+    agent.process.send_signal(signal.SIGCONT)
+    agent.wait_for_run(2)
+    assert [line.split()[2] for line in agent.log_path.read_text().splitlines() if "has ended" in line] == ["INFO"]

@@ -116,7 +116,12 @@ class Runner:
         while finish_deadline is None or time.monotonic() < finish_deadline:
             try:
                 status = connection.request_json("GET", "/v1/status")
-                if reason := find_prohibition(status, self._code_hash) or self._unpack_code(connection, status):
+                if reason := find_prohibition(status, self._code_hash):
+                    # The agent may not have read this status yet, and would count the stop as a crash.
+                    with contextlib.suppress(OSError):
+                        self._run.request_stop(reason)
+                    return reason
+                if reason := self._unpack_code(connection, status):
                     return reason
                 if status["state"] == "finished" and finish_deadline is None:
                     # The trainer still scores the final model, which takes less than a round.
