@@ -2,7 +2,7 @@
 
 **Found by** a model acting as tester of [the largest sizes](largest-sizes.md).
 
-**How it showed.** In workload J, one medium site's disk was saturated for 35 s. For 26 s that site sent 0 to 5 MB/s on a link of 37, and all 72 sites waited for the rest of its update. With 4 billion parameters, the last upload ended up to 33 s after the last submit call.
+**How it showed.** In workload J, one medium site's disk was saturated for 35 s. For 26 s that site sent 0 to 5 MB/s on a link of 37, and all 72 sites waited for the rest of its update. With 4 billion parameters, the last upload ended up to 34 s after the last submit call.
 
 **Cause.** A large update is in a temporary file, and a reply loaded its chunks on a compute thread. Those threads also write the inputs and the gathered model. ext4 serializes the writes to one file, so one throttled write kept all threads in `ext4_buffered_write_iter`, and the replies queued behind them.
 
