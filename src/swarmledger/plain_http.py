@@ -10,7 +10,7 @@ PLAIN_HTTP_VARIABLE = "SWARMLEDGER_ALLOW_PLAIN_HTTP"
 
 
 def check_plain_http_host(host: str, environment: Mapping[str, str], subject: str) -> None:
-    """Refuse a `host` beyond loopback. A name that does not resolve passes, and fails when it is used."""
+    """Refuse a `host` beyond loopback. A name that does not resolve passes, so a client also checks each connection."""
     if environment.get(PLAIN_HTTP_VARIABLE) == "1":
         return
     try:

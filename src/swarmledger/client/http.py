@@ -69,6 +69,8 @@ class ApiConnection:
         self._verification = verification
         self._token_path: Path | None = None
         self._is_consortium_study = False
+        self._plain_http_environment: Mapping[str, str] | None = None
+        """If set, `check_plain_http_host` applies to each connection, because a name may resolve differently later."""
 
     @classmethod
     def from_site(cls, site_directory: Path) -> Self:
@@ -101,7 +103,9 @@ class ApiConnection:
         if urlsplit(url.strip()).scheme == "https":
             ca_file = environment.get(CA_FILE_VARIABLE)
             verification = TrustedAuthorities(Path(ca_file).absolute() if ca_file else None)
-        return cls(*address, read_token(Path(token_file)), Path(token_file).parent, verification)
+        connection = cls(*address, read_token(Path(token_file)), Path(token_file).parent, verification)
+        connection._plain_http_environment = dict(environment)
+        return connection
 
     @property
     def url(self) -> str:
@@ -214,6 +218,8 @@ class ApiConnection:
         connection.connect()
         if self._verification is not None:
             connection.sock = self._verification.start_tls(connection.sock, self.host)
+        elif (environment := self._plain_http_environment) is not None:
+            check_plain_http_host(connection.sock.getpeername()[0], environment, f"the host of {self.url}")
         connection.putrequest(method, path)
         for name, value in {"Authorization": f"Bearer {self._token}", **headers}.items():
             connection.putheader(name, value)
