@@ -74,6 +74,18 @@ Whole rounds also include the native merge and gather. With 40 peers, 20 MB and 
 | Last adoption, s | 2.88, 3.24; 2.83, 2.67; 3.46, 3.55 | 2.17, 2.58; 2.61, 2.46; 2.55, 2.55 |
 | CPU seconds per peer | 0.38 to 0.48 | 0.30 to 0.35 |
 
+K was scaled down to two sites with 1.07 GB of float32 and `int2`, in `/dev/shm`. The cores bound it, because each site has three instead of eight.
+
+| | 383bd448 | After |
+|---|---|---|
+| Blocked, s | 3.36, 3.34; 3.74, 3.80; 4.81, 4.81 | 2.85, 3.05; 3.35, 3.91; 2.92, 2.87 |
+| Peer's CPU seconds | 7.7, 8.5, 10.4 | 7.2, 9.6, 6.7 |
+| Peer's memory, models | 0.32 to 0.34 | 0.31 to 0.34 |
+
+Every round merged all updates. **These runs do not show that a target of K, A or C is met:** no idle machine was free for their full sizes.
+
+With four peers, 200 MB and `int2`, `experiments.check_cost` now gives 24% instead of 34%, in one run each. It counts only half of the checksums and self-tests inside the native calls, and not the gather's distance, so the true share is somewhat higher. The limit of 15% is still missed.
+
 ## The deferred sample stays
 
 Two sites with 1.07 GB and `int2` alternated with and without it. The time from the last submission to the last gather was shorter with it in all six pairs.
