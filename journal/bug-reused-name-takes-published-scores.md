@@ -6,5 +6,6 @@
 - **Cause:** `add_scores` (ledger/commands/published_models.py) and `iterate_site_rounds` used the name as the key.
 - **Fix:** the state cannot change in format 5. So once two sites have had one name, the API, `model list` and the report recompute the scores from the log's signers (`site/published_scores.py`). The CSV labels the second site with its ID.
 - **Cost:** in such a study, each request about published models reads the whole ledger.
-- **Left for format 6:** an audit bundle's summary has the state's table, because 0.5.0 must verify it. Evaluators' scores are still by name.
-- **Tests:** `test_site_with_the_name_of_a_former_site_does_not_inherit_its_score`, `test_rows_of_a_round_separate_two_sites_with_one_name` and `test_scores_and_retraction_follow_the_site_after_a_key_replacement`.
+- **Audit bundles** separate the scores in the same way. 0.5.0 recomputes the summary, so it refuses such a bundle. No bundle is both right and accepted there, because it forbids further fields. A bundle with the state's table still verifies.
+- **Left for format 6:** evaluators' scores are still by name.
+- **Tests:** `test_site_with_the_name_of_a_former_site_does_not_inherit_its_score`, `test_rows_of_a_round_separate_two_sites_with_one_name` and `test_scores_and_retraction_follow_the_site_after_a_key_replacement`, and `tests/cli/test_audit_published_scores.py`.

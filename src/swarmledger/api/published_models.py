@@ -26,6 +26,7 @@ from swarmledger.peer.published_models import (
 )
 from swarmledger.peer.queries import read_commands, refuse_if_forked, require_known_end, wait_for_leader_log
 from swarmledger.site.published_scores import may_mix_sites, separate_scores
+from swarmledger.site.site_names import SiteNames
 from swarmledger.text import format_bytes
 
 _MODEL_PATH = "/v1/models/{name:[^/]+}"
@@ -109,7 +110,8 @@ async def _read_published_models(peer: Peer) -> PublishedModels:
     state = peer.history.state
     if not may_mix_sites(peer.history, models := state.command_state.published_models):
         return models
-    return separate_scores(peer.history, models, await read_commands(peer, state, ScoreModel))
+    commands = await read_commands(peer, state, ScoreModel)
+    return separate_scores(SiteNames(peer.history), models, commands)
 
 
 async def _create_response(request: web.Request, model: PublishedModel) -> web.Response:

@@ -16,6 +16,9 @@ import msgspec
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.checkpoint import Departure, record_departures
+from swarmledger.ledger.commands.model_records import ScoreModel
+from swarmledger.ledger.commands.published_models import describe_published_model
+from swarmledger.ledger.commands.records import Command
 from swarmledger.ledger.encoding import DECODE_ERRORS, encode_value
 from swarmledger.ledger.entry import CommittedDecision, Evaluation, UpdateHeader, find_masked_list
 from swarmledger.ledger.formats.format_1 import ENTRY_VIEW_FIELDS
@@ -23,6 +26,7 @@ from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.genesis import Genesis, format_genesis, parse_genesis
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
+from swarmledger.ledger.members import Member
 from swarmledger.ledger.reports import get_data_size
 from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.scores import Scoreboard
@@ -41,6 +45,7 @@ from swarmledger.site.audit_scores import (
 from swarmledger.site.bundle_file import Bundle, iterate_bundle_entries, parse_bundle
 from swarmledger.site.entry_verification import decode_entry, verify_entries
 from swarmledger.site.model_file import ProgressCallback, ignore_progress
+from swarmledger.site.published_scores import separate_scores
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.results import (
     find_last_result,
@@ -48,6 +53,7 @@ from swarmledger.site.results import (
     summarize_results,
     verify_decisions,
 )
+from swarmledger.site.site_names import SiteNameIndex
 
 RecordT = TypeVar("RecordT")
 
@@ -131,8 +137,9 @@ def verify_bundle(
         raise SwarmLedgerError("the summary's field 'round' differs from the signed entries")
     contents = iterate_bundle_entries(path, {})
     decisions = _decode_records(bundle.decisions, CommittedDecision, "a decision")
+    stated_models = bundle.summary.get("published_models")
     summary, model = _summarize_entries(
-        genesis, contents, decisions, outline, model_round, bundle.format_version, on_progress
+        genesis, contents, decisions, outline, model_round, bundle.format_version, on_progress, stated_models
     )
     summary |= summarize_scores(*model, scores, bundle.format_version)
     if type(known_round := bundle.summary.get("unknown_after_round")) is int and rules.audits_incomplete_ledgers:
@@ -178,8 +185,12 @@ def _summarize_entries(
     model_round: int,
     format_version: int,
     on_progress: ProgressCallback,
+    stated_models: object = None,
 ) -> tuple[dict[str, Any], _AuditedModel]:
-    """Verify the entries. There is one contributor per key, because a replacement may keep its predecessor's name."""
+    """Verify the entries. There is one contributor per key, because a replacement may keep its predecessor's name.
+
+    `stated_models` are the `published_models` of a bundle that is verified. Release 0.5.0 wrote their scores by name.
+    """
     history, reverts = History(genesis), {}
     undone_ranges = list_reverted_ranges({key: value for key, value in outline.reverts.items() if key <= model_round})
     undone_ranges.append(range(model_round + 1, outline.entry_count + 1))
@@ -187,11 +198,14 @@ def _summarize_entries(
     contributors: dict[Key, dict[str, Any]] = {}
     code_versions: list[dict[str, Any]] = []
     first_rounds, departures, scoreboard = {genesis.model_hash: 0}, dict[Key, Departure](), Scoreboard()
+    member_sets, score_commands = list[tuple[int, tuple[Member, ...]]](), list[Command]()
     rules, state, entry = get_format_rules(format_version), history.state, None
     for state, committed in verify_entries(history.state, contents):
         entry, entry_count = committed.entry, entry_count + 1
         first_rounds.setdefault(entry.model_hash, entry.round)
+        score_commands += (item for item in entry.list_commands() if isinstance(item.operation, ScoreModel))
         if entry.changes_members:
+            member_sets.append((entry.round, tuple(state.members)))
             members = apply_entry(state, entry).members
             record_departures(departures, entry, state.members, members)
             scoreboard.link_keys(departures, members, entry)
@@ -231,6 +245,12 @@ def _summarize_entries(
     names |= later_names | {member.key: member.name for member in history.state.members}
     reverting_rounds = [rounds.stop for rounds in list_reverted_ranges(reverts) if model_round in rounds]
     frozen_tensors = describe_frozen_tensors(genesis.tensor_catalog)
+    results = summarize_results(last_state)
+    site_names = SiteNameIndex(scoreboard.index.sites, [*member_sets, (entry_count + 1, last_state.members)])
+    models = last_state.command_state.published_models
+    if models and site_names.has_reused_name and stated_models != results["published_models"]:
+        models = separate_scores(site_names, models, [*score_commands, *last_state.list_commands()])
+        results["published_models"] = list(map(describe_published_model, models))
     summary = {
         "study_id": history.state.study_id.hex(),
         "study": history.state.settings.name,
@@ -240,7 +260,7 @@ def _summarize_entries(
         **({"frozen_tensors": frozen_tensors} if frozen_tensors else {}),
         "contributors": sorted(contributors.values(), key=lambda item: (item["member"], item["first_round"])),
         **({"code_versions": code_versions} if any(item["code"] for item in code_versions) else {}),
-        **summarize_results(last_state),
+        **results,
         "last_round": entry_count,
         "reverted_by": next(iter(reverting_rounds), None),
         "entry": entry_view,

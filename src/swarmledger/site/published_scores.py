@@ -16,7 +16,7 @@ from swarmledger.ledger.commands.records import Command
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.history import History
 from swarmledger.site.reader import SiteReader
-from swarmledger.site.site_names import SiteNames
+from swarmledger.site.site_names import SiteNameIndex, SiteNames
 
 
 def may_mix_sites(history: History, models: PublishedModels) -> bool:
@@ -27,11 +27,11 @@ def may_mix_sites(history: History, models: PublishedModels) -> bool:
     return has_reused_name and (not history.is_complete or SiteNames(history).has_reused_name)
 
 
-def separate_scores(history: History, models: PublishedModels, commands: Iterable[Command]) -> PublishedModels:
-    """Return `models` with the members' scores by `SiteNames.get_label`. `commands` is the whole log."""
-    names, scores = SiteNames(history), collections.defaultdict[str, SiteScores](dict)
+def separate_scores(names: SiteNameIndex, models: PublishedModels, commands: Iterable[Command]) -> PublishedModels:
+    """Return `models` with the members' scores by `names.get_label`. `commands` is the whole log."""
+    scores = collections.defaultdict[str, SiteScores](dict)
     for command in commands:
-        if isinstance(operation := command.operation, ScoreModel) and history.find_name(command.signer) is not None:
+        if isinstance(operation := command.operation, ScoreModel) and names.has_key(command.signer):
             with contextlib.suppress(LedgerError):
                 scores[operation.name] = add_scores(scores[operation.name], names.get_label(command.signer), operation)
     return tuple(replace(model, scores=scores[model.name]) for model in models)
@@ -41,4 +41,6 @@ def read_published_models(reader: SiteReader) -> PublishedModels:
     if not may_mix_sites(reader.history, models := reader.command_state.published_models):
         return models
     commands = (command for item in reader.iterate_entries() for command in item.entry.list_commands())
-    return separate_scores(reader.history, models, itertools.chain(commands, reader.open_state.list_commands()))
+    return separate_scores(
+        SiteNames(reader.history), models, itertools.chain(commands, reader.open_state.list_commands())
+    )

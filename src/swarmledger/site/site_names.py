@@ -1,16 +1,19 @@
 """The keys and the names that each site of a study has had. `ledger/sites.py` decides which keys are one site."""
 
 import collections
+from collections.abc import Iterable
 
 from swarmledger.ledger.history import History
+from swarmledger.ledger.members import Member
 from swarmledger.ledger.signing import Key, format_fingerprint
+from swarmledger.ledger.sites import SiteRegistry
 
 
-class SiteNames:
-    """`history` must be complete."""
+class SiteNameIndex:
+    """`member_sets` has the last round and the members of each period, in ascending order."""
 
-    def __init__(self, history: History) -> None:
-        self._registry = history.scoreboard.index.sites
+    def __init__(self, registry: SiteRegistry, member_sets: Iterable[tuple[int, Iterable[Member]]]) -> None:
+        self._registry = registry
         self.keys = collections.defaultdict[Key, set[Key]](set)
         """By site ID, as are `names`."""
         self.names = collections.defaultdict[Key, set[str]](set)
@@ -18,8 +21,8 @@ class SiteNames:
         """By name and by label."""
         last_names: dict[Key, str] = {}
         last_uses: dict[Key, tuple[int, Key]] = {}
-        for round_number in [*history.membership_rounds, history.state.round + 1]:
-            for member in history.get_members(round_number):
+        for round_number, members in member_sets:
+            for member in members:
                 site_id = self._registry.get_site_id(member.key)
                 self.keys[site_id].add(member.key)
                 self.names[site_id].add(member.name)
@@ -35,6 +38,9 @@ class SiteNames:
         """Whether two sites have had one name."""
         self._last_uses |= {label: last_uses[site_id] for site_id, label in self._labels.items()}
 
+    def has_key(self, key: Key) -> bool:
+        return key in self.keys.get(self._registry.get_site_id(key), ())
+
     def get_label(self, key: Key) -> str:
         """Return the last name of the key's site, and its site ID if a later site has taken that name."""
         return self._labels.get(self._registry.get_site_id(key)) or format_fingerprint(key)
@@ -44,3 +50,11 @@ class SiteNames:
 
     def get_last_round(self, name: str) -> int:
         return self._last_uses[name][0]
+
+
+class SiteNames(SiteNameIndex):
+    """`history` must be complete."""
+
+    def __init__(self, history: History) -> None:
+        rounds = [*history.membership_rounds, history.state.round + 1]
+        super().__init__(history.scoreboard.index.sites, ((number, history.get_members(number)) for number in rounds))
