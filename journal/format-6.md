@@ -78,7 +78,7 @@ The upgrade's own entry follows format 5, and counts. So it must wait for a merg
 
 **Bug.** After a private study has had a successor, a withdrawn consent needs the first study's model and the last one's accounts. `find_data_set_conflict` accepts only one predecessor, so the only way on is a new `data_set`, which renews every budget.
 
-**Rule.** The genesis and `DataSetClaim` name the accounts' predecessor separately. A new genesis with `[privacy]` must name its `data_set`, because unnamed standalone studies do not share a budget.
+**Rule.** The genesis and `DataSetClaim` name the accounts' predecessor separately.
 
 **Finished studies** are only read as predecessors. The consortium needs the upgrade.
 

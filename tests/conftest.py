@@ -1,5 +1,6 @@
 import itertools
 import os
+import uuid
 
 import pytest
 
@@ -31,10 +32,16 @@ def clean_shared_memory(tmp_path_factory):
     remove_markers(tmp_path_factory.getbasetemp())
 
 
-@pytest.fixture(scope="session", autouse=True)
-def isolate_state_directory(tmp_path_factory):
-    """Peers record their privacy spending there."""
+@pytest.fixture(scope="module", autouse=True)
+def isolate_module_state_directory(tmp_path_factory):
+    """Peers record their privacy spending there. This is for the peers that a module's tests share."""
     os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
+@pytest.fixture(autouse=True)
+def isolate_state_directory(tmp_path_factory, monkeypatch):
+    """The studies of one data set share a budget, so each test needs its own accounts."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.getbasetemp() / "states" / uuid.uuid4().hex))
 
 
 @pytest.fixture

@@ -1,9 +1,11 @@
 """Standalone studies share no ledger, so a site's peers add up its spending in a local file."""
 
+import os
 import random
 import shutil
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -19,10 +21,9 @@ from tests.support.cluster import run_command
 NAMED_BUDGET = BUDGET | {"data_set": "scans"}
 
 
-@pytest.fixture(autouse=True)
-def accounts_path(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    return tmp_path / "state/swarmledger/privacy-accounts.json"
+@pytest.fixture
+def accounts_path():
+    return Path(os.environ["XDG_STATE_HOME"], "swarmledger/privacy-accounts.json")
 
 
 @pytest.mark.slow
@@ -73,7 +74,6 @@ def test_peer_reserves_nothing_without_the_file(create_cluster, accounts_path):
     assert_refused("requirement_unmet", "XDG_STATE_HOME", take_steps, peer, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a peer that both studies use one data set")
 def test_unrelated_studies_without_a_data_set_share_the_budget(create_cluster):
     assert take_steps(create_cluster(1, privacy=BUDGET)[0], 100) == MAX_STEP_COUNT
     assert take_steps(create_cluster(1, privacy=BUDGET)[0], 1) == 0
@@ -89,7 +89,6 @@ def test_each_step_of_a_tree_of_studies_counts_once(monkeypatch, seed):
         inherited_totals = predecessor.totals if predecessor else ()
         study = SimpleNamespace(
             study_id=bytes([index]),
-            records_id=predecessor.records_id if predecessor else index if data_set == "default" else data_set,
             predecessor=predecessor,
             origin=None,
             settings=SimpleNamespace(privacy=PrivacyBudget(1, 1e-5, data_set)),
@@ -103,6 +102,6 @@ def test_each_step_of_a_tree_of_studies_counts_once(monkeypatch, seed):
             plan_reservation = Mock(return_value=operation)
             local_privacy_accounts.LocalAccount(study, account).record_reservation(plan_reservation, [])
             all_totals = *study.totals, *plan_reservation.call_args.args[0]
-            assert sum(steps.step_count for steps in all_totals) == spent_counts[study.records_id]
+            assert sum(steps.step_count for steps in all_totals) == spent_counts[data_set]
             study.totals = add_reservation(account, operation.run_id, operation.steps).totals
-            spent_counts[study.records_id] += operation.steps.step_count
+            spent_counts[data_set] += operation.steps.step_count

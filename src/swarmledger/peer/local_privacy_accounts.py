@@ -1,7 +1,7 @@
 """Adds up a site's spending in standalone studies, which share no ledger and no site directory.
 
 One file of the operating system's user records each study's totals, before the study's ledger does. Two studies use
-the same records if they name the same `data_set`, or descend from one predecessor. A site is recognized by its name.
+the same records if they have the same `data_set`, which may be the default. A site is recognized by its name.
 """
 
 import contextlib
@@ -20,9 +20,6 @@ from swarmledger.ledger.commands.privacy import add_reservation
 from swarmledger.ledger.commands.privacy_records import NoisySteps, PrivacyAccount, ReserveSteps
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
-
-_DEFAULT_DATA_SET = "default"
-"""It identifies no records: every study without a `data_set` has it."""
 
 StepCounts = Counter[tuple[float, float]]
 """By noise multiplier and sampling rate."""
@@ -57,9 +54,7 @@ class LocalAccount:
             tuple(steps for item in inherited_accounts for steps in item.totals),
             account.totals,
         )
-        # A first study without a `data_set` is related only to its successors, which inherit its totals.
-        is_related = genesis.predecessor is not None or self._spending.data_set != _DEFAULT_DATA_SET
-        self._is_recorded = is_related and genesis.origin is None
+        self._is_recorded = genesis.origin is None
         self._records: list[_StudySpending] = []
         state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
         self._path = Path(state_directory, "swarmledger/privacy-accounts.json")
@@ -94,7 +89,7 @@ class LocalAccount:
         records = [own, *(item for item in self._records if self._is_same_site(item) and item.study_id != own.study_id)]
         totals: dict[str | None, StepCounts] = defaultdict(Counter)
         inherited_totals: dict[str | None, StepCounts] = defaultdict(Counter)
-        for item in _select_related_records(records):
+        for item in (record for record in records if record.data_set == own.data_set):
             totals[item.study_id] |= _count_steps(item.totals)
             inherited_totals[item.study_id] |= _count_steps(item.inherited_totals)
             # The predecessor may have run on another machine, or with a release that kept no such file.
@@ -127,19 +122,6 @@ class LocalAccount:
                 f"this site's peer adds up its privacy spending in {self._path}, which failed: {error}; restore that "
                 "file, or set the peer's XDG_STATE_HOME to a durable directory that all of the site's peers can write",
             ) from error
-
-
-def _select_related_records(records: list[_StudySpending]) -> list[_StudySpending]:
-    """Return those with the same data as the first."""
-    if records[0].data_set != _DEFAULT_DATA_SET:
-        return [item for item in records if item.data_set == records[0].data_set]
-    related_records = records[:1]
-    for record in related_records:
-        study_ids = {record.study_id, record.predecessor_id} - {None}
-        related_records += [
-            item for item in records if study_ids & {item.study_id, item.predecessor_id} and item not in related_records
-        ]
-    return related_records
 
 
 def _count_steps(totals: Iterable[NoisySteps]) -> StepCounts:
