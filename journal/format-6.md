@@ -96,7 +96,7 @@ The check of requests and a fixed table for format 5 need no new format, and sho
 |---|---|
 | A site refuses an update whose vector has a changing mask value of 1e20. | A vector gets two steps: one for the elements above 2^24 in the base model, and one for the others. Every member can derive that partition. |
 | Only the leader applies the rule for shrunk matrices, and vectors have none. | A header gets `shrunk_tensors`, for matrices and vectors. Voters require the result. |
-| An update at hundreds of median distances is merged at full weight ([the attempt](bug-distant-update-is-merged.md)). | A setting `max_influence` scales down an update whose `matrix_distance` times its share of the samples exceeds that multiple of the median. It is separate from `max_distance_ratio`. A secure site must encode again, as after a new scale. |
+| An update at hundreds of median distances is merged at full weight ([the attempt](bug-distant-update-is-merged.md)). | A setting `max_influence` scales an update down to that multiple of the median `matrix_distance`. The limit grows with the site's sample count above the median one. A secure site must encode again, as after a new scale. |
 | A sum shows an embedding row that one site changes. | Optional, because most rare rows would stop training: the sites first sum only their row flags, and then send 0 for rows with fewer than *k* sites. That takes a second masked sum in each round. |
 
 No format hides booleans or sign updates in one upload ([why](bug-open-limits-of-sums.md)).
@@ -115,7 +115,7 @@ A genesis and an audit bundle already have their study's format ([the fix](bug-n
 
 **Bugs.** A float total's last digits can reveal a small site's value. A plain `update_hash` shows that a site sent one file to two studies.
 
-**Rule.** A float array's definition has a `precision`, a power of two that its submitters choose. Each site rounds to it before it masks, so the total has no lower digits, and a lane needs 16 bytes instead of 263. A plain entry gets the keyed `update_hash` of secure ones. That alone does not unlink two studies, because the headers' distances and metrics are equal too.
+**Rule.** A float array's definition has a `precision`, a power of two that its submitters choose. Each site rounds to it before it masks, so the total has no lower digits, and a lane needs 16 bytes instead of 263. A plain entry gets the keyed `update_hash` of secure ones. That alone does not unlink two studies, because the headers' distances and metrics are equal too ([measured](bug-plain-ledgers-link-equal-updates.md)). So a plain header also needs the keyed `manifest_hash`, and rounded distances and metrics.
 
 Until then, peers and views work around two bugs of item 3: a peer does not sign another site's retraction, and the scores are recomputed from the log. Delete both for studies of format 6.
 
