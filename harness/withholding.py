@@ -88,6 +88,12 @@ def list_withholding_errors(
         elif name in changes:
             if _is_vector_exposed(base_model[name], [update[name] for update in updates], changes[name], limits):
                 allowed, required = {"too_few_sites"}, {"too_few_sites"}
+            # A decayed vector hides no other. A leader of 0.5.0 counts it, so this reason is not required.
+            values, base = [update[name] for update in updates], base_model[name]
+            is_trained = np.array([not _is_decayed(base, item, _DEFAULT_STEP_COUNT, False) for item in values])
+            trained_values = [item if flag else base for item, flag in zip(values, is_trained, strict=True)]
+            trained = changes[name]._replace(upper=changes[name].upper * is_trained)
+            allowed |= {"too_few_sites"} if _is_vector_exposed(base, trained_values, trained, limits) else set()
             leaders = matrix_names & withheld.keys()
             if merged_names & matrix_names:
                 leaders = {item for item in leaders if _get_layer_name(item) == _get_layer_name(name) != ""}

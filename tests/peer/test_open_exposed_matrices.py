@@ -9,12 +9,12 @@ from tests.peer.test_sum_combinations import submit_steps
 from tests.support.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any change of a vector counts as a contribution")
-def test_undeclared_weight_decay_does_not_hide_the_only_site_that_trains_a_vector(create_cluster):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data can also move all elements of a vector inward")
+def test_undeclared_l2_penalty_of_adam_does_not_hide_the_only_site_that_trains_a_vector(create_cluster):
     weights = BASE | {"norm": np.linspace(0.5, 1.5, 64, dtype="f4")}
     cluster, steps = create_cluster(3, weights=weights, secure_aggregation=True, **SETTINGS), create_steps(3, 1)
     steps[0]["norm"] = np.random.default_rng(0).normal(0, 0.01, 64)
-    steps[1]["norm"] = steps[2]["norm"] = -1e-3 * weights["norm"]
+    steps[1]["norm"] = steps[2]["norm"] = -1e-3 * np.sign(weights["norm"])
     assert not submit_steps(cluster, steps)["norm"].any()
 
 

@@ -44,13 +44,32 @@ def test_shrunk_matrix_is_merged_if_enough_steps_hide_it(create_cluster, shrunk_
     assert submit_shrunk_steps(create_cluster, step, shrunk_count, trained_count) == is_merged
 
 
-def is_matrix_shrunk(values, base, dtype="F32"):
+@pytest.mark.parametrize(("trained_count", "is_merged"), [(0, True), (1, False), (3, True)])
+def test_undeclared_weight_decay_does_not_hide_the_steps_of_a_vector(create_cluster, trained_count, is_merged):
+    weights, generator = BASE | {"norm": np.ones(64, "f4")}, np.random.default_rng(0)
+    cluster, steps = create_cluster(4, weights=weights, secure_aggregation=True, **SETTINGS), create_steps(4, 1)
+    for index, step in steps.items():
+        step["norm"] = generator.normal(0, 0.01, 64) if index < trained_count else -1e-3 * weights["norm"]
+    assert submit_steps(cluster, steps)["norm"].any() == is_merged
+    updates = [weights | {name: (weights[name] + step[name]).astype("f4") for name in step} for step in steps.values()]
+    assert not list(list_withholding_errors(cluster[0].get_entry(1), weights, updates, WithholdingLimits(3, 1000)))
+
+
+def test_vector_is_shrunk_only_if_its_decay_rates_agree():
+    generator = np.random.default_rng(0)
+    base = generator.normal(1, 0.1, 64).astype("f4")
+    assert is_tensor_shrunk(apply_weight_decay(base, 1000, 1e-6), base)
+    assert not is_tensor_shrunk(generator.uniform(0.01, 0.02, 64), base)
+    assert not is_tensor_shrunk(base[:4] * 0.99, base[:4])
+
+
+def is_tensor_shrunk(values, base, dtype="F32"):
     layout = ModelLayout([TensorSpec("weight", dtype, base.shape)])
     models, size = [item.astype(NUMPY_DTYPES[dtype]).tobytes() for item in (values, base)], layout.chunk_size
     detector = ShrinkageDetector(RingLayout(layout))
     for index in range(layout.chunk_count):
         detector.add_chunk(index, *(data[index * size :][:size] for data in models))
-    return bool(detector.find_shrunk_matrices())
+    return bool(detector.find_shrunk_tensors())
 
 
 @pytest.mark.parametrize("dtype", ["F16", "BF16", "F32", "F64"])
@@ -66,9 +85,9 @@ def test_steps_without_data_are_recognized_unless_one_row_has_a_gradient(dtype, 
         base.clip(-0.15, 0.15) * 0.99,
         np.where(abs(base) < 0.05, 0, base),
     ):
-        assert is_matrix_shrunk(values, base, dtype)
+        assert is_tensor_shrunk(values, base, dtype)
         values[-1] += generator.normal(0, 0.1, shape[1])
-        assert not is_matrix_shrunk(values, base, dtype)
+        assert not is_tensor_shrunk(values, base, dtype)
 
 
 @pytest.mark.parametrize("step_size", [0, 1e-7, 1e-4, 0.01, 0.1, 1, 100])
@@ -77,11 +96,11 @@ def test_random_step_is_no_shrinkage(step_size, base_size):
     generator = np.random.default_rng(0)
     for shape in [(2, 2), (4, 8), (8, 8), (64, 64)] * 50:
         base = generator.normal(0, base_size, shape)
-        assert not is_matrix_shrunk(base + generator.normal(0, step_size, shape), base)
+        assert not is_tensor_shrunk(base + generator.normal(0, step_size, shape), base)
 
 
 def test_step_that_reduces_a_positive_matrix_is_no_shrinkage():
-    assert not is_matrix_shrunk(abs(WEIGHT) + 0.99, abs(WEIGHT) + 1)
+    assert not is_tensor_shrunk(abs(WEIGHT) + 0.99, abs(WEIGHT) + 1)
 
 
 def test_l2_penalty_of_torch_adam_is_recognized():
@@ -91,4 +110,4 @@ def test_l2_penalty_of_torch_adam_is_recognized():
     for step_index in range(300):
         weight.grad = torch.zeros_like(weight)
         optimizer.step()
-        assert is_matrix_shrunk(weight.detach().numpy(), WEIGHT), step_index
+        assert is_tensor_shrunk(weight.detach().numpy(), WEIGHT), step_index

@@ -60,7 +60,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     `sketch` lets the site of a masked update recognize a near repeat of it (`masking/sketches.py`).
     Only headers of format 4 have `matrix_digests`.
     `decayed_matrices` has the indices of the matrices that a masked update changes only by undeclared weight decay.
-    It also has -1 - index for each shrunk matrix (`masking/shrinkage.py`).
+    It also has -1 - index for each shrunk tensor (`masking/shrinkage.py`).
     `code_bits` is the width of a narrow update (`ledger/narrow_updates.py`), and 0 for the study's encoding.
     `code_hash_prefix` is the start of the code hash that the trainer declared. The round's settings have all of it.
     """

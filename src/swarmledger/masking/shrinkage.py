@@ -5,8 +5,11 @@ half of the elements away from zero, and these steps do not. A weak gradient can
 hidden itself. journal/bug-adam-l2-penalty-counts-as-a-contribution.md has the measurements.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 
+from swarmledger.masking.weight_decay import has_equal_decay_rates
 from swarmledger.merge import native
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
@@ -22,7 +25,7 @@ _PREFIX_LENGTH = 256
 
 
 class ShrinkageDetector:
-    """Classifies the matrices of one update. Several threads may add chunks at once."""
+    """Classifies the float tensors of one update. Several threads may add chunks at once."""
 
     def __init__(self, layout: RingLayout) -> None:
         self._layout = layout
@@ -30,18 +33,33 @@ class ShrinkageDetector:
         self._trained_names: set[str] = set()
 
     def add_chunk(self, index: int, chunk: Buffer, base: Buffer) -> None:
-        for run in self._layout.matrix_runs[index]:
-            if run.name not in self._trained_names:
-                dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
-                arrays = (np.frombuffer(memoryview(data)[run.byte_range], dtype) for data in (chunk, base))
-                with np.errstate(all="ignore"):
-                    result = is_shrunk(*arrays)
+        def classify_run(name: str, byte_range: slice, dtype: np.dtype, test: Callable[..., bool | None]) -> None:
+            if name not in self._trained_names:
+                result = test(*(np.frombuffer(memoryview(data)[byte_range], dtype) for data in (chunk, base)))
                 if result is not None:
-                    (self._shrunk_names if result else self._trained_names).add(run.name)
+                    (self._shrunk_names if result else self._trained_names).add(name)
 
-    def find_shrunk_matrices(self) -> set[int]:
-        names = self._shrunk_names - self._trained_names
-        return {index for index, name in enumerate(self._layout.matrix_names) if name in names}
+        with np.errstate(all="ignore"):
+            for run in self._layout.matrix_runs[index]:
+                classify_run(run.name, run.byte_range, NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]], is_shrunk)
+            for vector_run in self._layout.vector_runs[index]:
+                if vector_run.vector is not None:
+                    classify_run(vector_run.name, vector_run.byte_range, vector_run.dtype, _is_decayed_vector)
+
+    def find_shrunk_tensors(self) -> set[int]:
+        """Return indices into the layout's `matrix_names`, followed by its `vector_names`."""
+        names, layout = self._shrunk_names - self._trained_names, self._layout
+        return {index for index, name in enumerate([*layout.matrix_names, *layout.vector_names]) if name in names}
+
+
+def _is_decayed_vector(values: FloatArray, base_values: FloatArray) -> bool | None:
+    """Data can move all elements of a vector toward zero, as in BatchNorm's statistics, so their rates must agree."""
+    if np.array_equal(values, base_values):
+        return None
+    is_nonzero = (values != 0) | (base_values != 0)
+    if not has_equal_decay_rates(values[is_nonzero], base_values[is_nonzero].astype(np.float64)):
+        return False
+    return True if np.count_nonzero(is_nonzero) >= _MIN_ELEMENT_COUNT else None
 
 
 def is_shrunk(values: FloatArray, base_values: FloatArray) -> bool | None:

@@ -41,7 +41,12 @@ def _is_decayed(values: FloatArray, base_values: FloatArray, step_count: int) ->
     # With base values of similar magnitude, a constant step would pass as a multiple.
     if not len(base_values) or abs(base_values).max() <= _MAX_RATE_RATIO * abs(base_values).min():
         return False
-    rates = 1 - values[is_nonzero].astype(np.float64) / base_values
+    return has_equal_decay_rates(values[is_nonzero], base_values, step_count)
+
+
+def has_equal_decay_rates(values: FloatArray, base_values: FloatArray, step_count: int = _DEFAULT_STEP_COUNT) -> bool:
+    """`base_values` are float64, and not empty."""
+    rates = 1 - values.astype(np.float64) / base_values
     low, high = float(rates.min()), float(rates.max())
     is_rounding = high - low <= step_count * _MAX_RATE_SPREAD_PER_STEP and high <= _MAX_RATE_RATIO * low
     return 0 < low <= high < 1 and (is_rounding or high - low <= min(_MAX_RATE_SPREAD, _MAX_RELATIVE_RATE_SPREAD * low))

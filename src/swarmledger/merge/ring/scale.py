@@ -69,19 +69,25 @@ class WeightedUpdates(NamedTuple):
 
 def create_decay_mask(layout: RingLayout, decayed_matrices: list[tuple[int, ...]]) -> NDArray[np.bool]:
     """The result has a row for each update's `decayed_matrices`, and a column for each matrix."""
-    is_decayed = np.zeros((len(decayed_matrices), len(layout.matrix_names)), bool)
-    for row, indices in zip(is_decayed, decayed_matrices, strict=True):
-        row[[index for index in indices if 0 <= index < len(row)]] = True
-    return is_decayed
+    return _create_mask(decayed_matrices, len(layout.matrix_names))
 
 
-def encode_shrunk_matrices(indices: set[int]) -> tuple[int, ...]:
-    """Return the items of `decayed_matrices` for the shrunk matrices. Release 0.5.0 ignores a negative item."""
+def encode_shrunk_tensors(indices: set[int]) -> tuple[int, ...]:
+    """Return the items of `decayed_matrices` for the shrunk tensors. Release 0.5.0 ignores a negative item."""
     return tuple(~index for index in sorted(indices))
 
 
 def create_shrinkage_mask(layout: RingLayout, decayed_matrices: list[tuple[int, ...]]) -> NDArray[np.bool]:
-    return create_decay_mask(layout, [tuple(~item for item in items) for items in decayed_matrices])
+    """The result has a row for each update, a column for each matrix, and then one for each vector."""
+    indices = [tuple(~item for item in items) for items in decayed_matrices]
+    return _create_mask(indices, len(layout.matrix_names) + layout.vector_count)
+
+
+def _create_mask(row_indices: list[tuple[int, ...]], column_count: int) -> NDArray[np.bool]:
+    mask = np.zeros((len(row_indices), column_count), bool)
+    for row, indices in zip(mask, row_indices, strict=True):
+        row[[index for index in indices if 0 <= index < column_count]] = True
+    return mask
 
 
 def encode_scale(scale: RingScale) -> bytes:

@@ -72,13 +72,13 @@ class ExposureRule(NamedTuple):
         layout = updates.layout
         withheld: dict[str, WithholdingReason] = dict.fromkeys(find_inaccurate_matrices(scale, updates), "inaccurate")
         withheld |= dict.fromkeys(repeated_names, "repeated_update")
-        # A shrunk matrix needs to be hidden, but hides no other. Voters do not require this, since 0.5.0 may lead.
-        withheld |= self.find_exposed_matrices(updates._replace(is_decayed=updates.is_decayed | updates.is_shrunk))
-        withheld |= self.find_exposed_matrices(updates)
+        # A shrunk tensor needs to be hidden, but hides no other. Voters do not require this, since 0.5.0 may lead.
+        unshrunk = _omit_shrunk_steps(updates)
+        withheld |= self.find_exposed_matrices(unshrunk) | self.find_exposed_matrices(updates)
         layer_reasons = {layer: reason for name, reason in withheld.items() if (layer := _get_layer_name(name))}
         changed_names = {layout.matrix_names[index] for index in np.flatnonzero(updates.norms.any(axis=0))}
         default_reason = None if changed_names - withheld.keys() else next(iter(withheld.values()), None)
-        vector_reasons = self.find_exposed_vectors(updates)
+        vector_reasons = self.find_exposed_vectors(unshrunk) | self.find_exposed_vectors(updates)
         for name in layout.vector_names:
             if reason := layer_reasons.get(_get_layer_name(name), default_reason) or vector_reasons.get(name):
                 withheld[name] = reason
@@ -86,6 +86,15 @@ class ExposureRule(NamedTuple):
         if withheld and changed_names <= withheld.keys():
             withheld |= dict.fromkeys(layout.integer_names, next(iter(withheld.values())))
         return withheld
+
+
+def _omit_shrunk_steps(updates: WeightedUpdates) -> WeightedUpdates:
+    is_shrunk_matrix, is_shrunk_vector = np.split(updates.is_shrunk, [len(updates.layout.matrix_names)], axis=1)
+    return updates._replace(
+        is_decayed=updates.is_decayed | is_shrunk_matrix,
+        vector_peaks=np.where(is_shrunk_vector, 0.0, updates.vector_peaks),
+        trained_vector_peaks=np.where(is_shrunk_vector, 0.0, updates.trained_vector_peaks),
+    )
 
 
 def _get_layer_name(tensor_name: str) -> str:

@@ -24,7 +24,7 @@ from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import LaneSecrets
 from swarmledger.merge.ring.lanes import read_last_lane, sum_lanes
-from swarmledger.merge.ring.scale import RingScale, encode_shrunk_matrices
+from swarmledger.merge.ring.scale import RingScale, encode_shrunk_tensors
 from swarmledger.merge.ring.segments import get_ring_layout
 from swarmledger.merge.ring.summary import Measurement, check_vector_resolution
 from swarmledger.merge.schema import Buffer, SchemaError
@@ -134,7 +134,7 @@ class StagedSubmission(Submission):
         check_vector_resolution(get_ring_layout(self._layout), measurements)
         matrix_names = get_ring_layout(self._layout).matrix_names
         decayed_indices = [index for index, name in enumerate(matrix_names) if name not in self._undecayed_names]
-        shrunk_indices = self._shrinkage_detector.find_shrunk_matrices().difference(decayed_indices)
+        shrunk_indices = self._shrinkage_detector.find_shrunk_tensors().difference(decayed_indices)
         return msgspec.structs.replace(
             header,
             distance=distance,
@@ -142,7 +142,7 @@ class StagedSubmission(Submission):
             matrix_distance=round_up_distance(header.matrix_distance),
             index_digest=header.index_digest and HIDDEN_INDEX_DIGEST,
             sketch=encode_sketch(self._sketches[index] for index in range(self._layout.chunk_count)),
-            decayed_matrices=(*decayed_indices, *encode_shrunk_matrices(shrunk_indices)),
+            decayed_matrices=(*decayed_indices, *encode_shrunk_tensors(shrunk_indices)),
         )
 
     async def mask_staged_chunks(self, masked: MaskedUpdate) -> None:
