@@ -16,6 +16,6 @@
 
 A kernel that is wrong in both runs still loses one round, unless it affects the self-test or the last chunk.
 
-**Tests.** `test_bit_flip_in_a_mask_loses_no_secure_round` and `test_bit_flip_between_the_encoding_and_the_masks_loses_no_secure_round` in `tests/simulator/test_checked_merges.py` fail without the fix. The test that expected the loss now makes the mask wrong in both runs, so it still reaches `sum_unrecoverable`.
+**Tests.** `test_bit_flip_in_a_mask_loses_no_secure_round` and `test_bit_flip_between_the_encoding_and_the_masks_loses_no_secure_round` in `tests/simulator/test_checked_merges.py` fail without the fix. The test that expected the loss now makes the mask wrong in both runs, so it still reaches `sum_unrecoverable`. On real processes, the campaign with only this fault had 20 flips in 20 rounds. Each round was merged, and named its site.
 
 **Cost.** A site's AES work doubles. On Zen 5 that is 1.6 ms per 8 MiB with four sites, or 0.4 CPU seconds on workload K. By the earlier rates it is 0.65 CPU seconds on workload A, and about four without VAES. Groups of more than five do nearly all of it while the site trains.
