@@ -148,6 +148,23 @@ def test_replies_that_exceed_a_batch_are_decoded_in_parts(monkeypatch):
     run_scenario(close_round)
 
 
+def test_only_member_gathers_its_own_chunks_in_batches(monkeypatch):
+    lengths = []
+    decode_reply = ChunkDecoder.decode_reply
+
+    def record_length(decoder, batch, *arguments):
+        lengths.append(len(batch.indices))
+        return decode_reply(decoder, batch, *arguments)
+
+    async def close_round(study):
+        await wait_for_full_round(study)
+        assert min(lengths) > 1
+
+    monkeypatch.setattr("swarmledger.transfer.scheduler.compute_request_bytes", lambda *_: 1)
+    monkeypatch.setattr(ChunkDecoder, "decode_reply", record_length)
+    run_scenario(close_round, 1)
+
+
 def test_lossless_round_writes_only_the_full_file():
     async def count_differences(study):
         await wait_for_full_round(study)

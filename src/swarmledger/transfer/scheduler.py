@@ -248,7 +248,8 @@ class TransferScheduler:
     def _get_batch_size(self, transfer: Transfer, key: Key) -> int:
         """A request covers several chunks if the link is fast enough that the processor is the limit."""
         link, max_count = self._router.find_route(key), transfer.max_batch_size or get_max_request_chunks(self._layout)
-        if link is not None and link.connection.is_loopback:
+        # A peer without links is the source of its own chunks.
+        if link.connection.is_loopback if link is not None else key == self._router.links.key:
             return max(1, min(int(MAX_REQUEST_BYTES / transfer.chunk_bytes), max_count))
         # Concurrent studies overlap each other's stages. Their first requests stay small, for an early first reply.
         growth = 1 + transfer.issued_counts[key] * tuning.MIN_REQUESTS_PER_SHARE / transfer.chunks_per_source
