@@ -377,3 +377,11 @@ def test_same_values_with_another_body_or_score_are_no_repeat(create_cluster):
     cluster.wait_for_round(1)
     assert list_refusals() == [(409, "stale_round")] * 2
     assert submit_content(first, 1, CONTENT) == reply
+
+
+@pytest.mark.parametrize("compression", ["lossless", "int8"])
+def test_invalid_sample_count_is_refused_before_the_encoding_uses_it(create_cluster, compression):
+    peer = create_cluster(1, compression=compression, **MANUAL_ROUNDS)[0]
+    for sample_count in INVALID_QUERY_VALUES["sample_count"]:
+        refusal = get_refusal(lambda count=sample_count: submit_content(peer, 1, CONTENT, sample_count=count))
+        assert refusal == (422, "invalid_update"), sample_count

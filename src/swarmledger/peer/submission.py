@@ -59,6 +59,7 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
     own_update = peer.data.session.own_update
     if own_update.receiving_count >= _MAX_CONCURRENT_SUBMISSIONS:
         raise RequestError("too_many_requests", f"{own_update.receiving_count} updates are already being received")
+    _check_fields(request)
     weighted_request = _apply_weight_factor(peer, request)
     with own_update.open_submission(weighted_request.sample_count) as submission:
         header = await _read_update(peer, submission, weighted_request, body)
@@ -129,10 +130,22 @@ def _check_round(peer: Peer, request: UpdateRequest) -> None:
         )
 
 
+def _check_fields(request: UpdateRequest) -> None:
+    try:
+        check_update_fields(
+            request.sample_count,
+            request.step_count,
+            metrics=request.metrics,
+            base_model_metrics=request.base_model_metrics,
+        )
+    except LedgerError as error:
+        raise RequestError("invalid_update", str(error)) from error
+
+
 def _apply_weight_factor(peer: Peer, request: UpdateRequest) -> UpdateRequest:
-    """Return `request` with the update's weight as its `sample_count`. An invalid count stays as it is."""
+    """Return `request` with the update's weight as its `sample_count`."""
     latest = peer.replica.replication.latest
-    if latest is None or not 0 < request.sample_count <= MAX_SAMPLE_COUNT:
+    if latest is None:
         return request
     factor = choose_weight_factor(peer.history, latest.entry, peer.key)
     return dataclasses.replace(request, sample_count=min(factor * request.sample_count, MAX_SAMPLE_COUNT))
@@ -144,12 +157,6 @@ async def _read_update(
     if (base := peer.store.get_model(request.base_model_hash)) is None:
         raise RequestError("recovering", f"this peer does not hold the model of round {request.round - 1} yet")
     try:
-        check_update_fields(
-            request.sample_count,
-            request.step_count,
-            metrics=request.metrics,
-            base_model_metrics=request.base_model_metrics,
-        )
         # `_check_round` has compared the trainer's code hash with that of these settings.
         code_hash_prefix = compute_code_hash_prefix(peer.history.state.settings)
         return msgspec.structs.replace(
