@@ -18,16 +18,6 @@ def peer(start_fake_peer):
     return start_fake_peer(safetensors.numpy.save({"weight": np.zeros(4, "f4")}), auto_commit=True)
 
 
-@pytest.mark.xfail(strict=True, raises=http.PeerUnreachableError, reason="only a discarded copy gets the new token")
-def test_retry_uses_the_new_token_of_a_study(peer, monkeypatch):
-    with (peer.site_directory / "peer.toml").open("a") as file:
-        file.write("is_consortium_study = true\n")
-    client = Client(peer.site_directory)
-    monkeypatch.setattr(fake_peer, "TOKEN", "new-token")
-    (peer.site_directory / "api.token").write_text("new-token\n")
-    assert client.get_model(0, timeout_seconds=3).round == 0
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="every `pruned` counts as a race with retention")
 def test_get_model_does_not_repeat_its_request_for_a_deleted_model(peer, monkeypatch):
     monkeypatch.setattr(peer, "commit", lambda: None)

@@ -5,6 +5,7 @@ Every request has its own TCP connection, so a restarted peer leaves no stale st
 """
 
 import copy
+import dataclasses
 import http.client
 import json
 import math
@@ -31,8 +32,8 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 COMMAND_TIMEOUT_SECONDS = 300.0
 URL_VARIABLE = "SWARMLEDGER_URL"
 TOKEN_FILE_VARIABLE = "SWARMLEDGER_TOKEN_FILE"
-# A peer on [::] also accepts IPv4, and some machines have no ::1.
 _NEW_TOKEN_SECONDS = 5.0
+# A peer on [::] also accepts IPv4, and some machines have no ::1.
 _LOOPBACK_BY_WILDCARD = {"": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "127.0.0.1"}
 _MAX_ERROR_BYTES = 65536
 
@@ -47,6 +48,13 @@ class HttpStatusError(RequestError):
     def __init__(self, status_code: int, code: str, message: str) -> None:
         super().__init__(code, message)
         self.status_code = status_code
+
+
+@dataclasses.dataclass
+class _SharedToken:
+    """The copies of a connection share it, so that each uses the token that another has reloaded."""
+
+    value: str = dataclasses.field(repr=False)
 
 
 class ApiConnection:
@@ -65,7 +73,7 @@ class ApiConnection:
         self.port = port
         self.channels = ChannelPool(site_directory and site_directory.absolute())
         self.max_timeout_seconds = math.inf
-        self._token = token
+        self._token = _SharedToken(token)
         self._verification = verification
         self._token_path: Path | None = None
         self._is_consortium_study = False
@@ -113,7 +121,7 @@ class ApiConnection:
         return f"{scheme}://[{self.host}]:{self.port}" if ":" in self.host else f"{scheme}://{self.host}:{self.port}"
 
     def limit_timeouts(self, max_timeout_seconds: float) -> Self:
-        """Return a connection with the same channels, on which no timeout exceeds `max_timeout_seconds`."""
+        """Return a connection with the same channels and token, on which no timeout exceeds `max_timeout_seconds`."""
         connection = copy.copy(self)
         connection.max_timeout_seconds = max_timeout_seconds
         return connection
@@ -171,7 +179,7 @@ class ApiConnection:
         timeout_seconds = min(timeout_seconds, self.max_timeout_seconds)
         try:
             with closing(http.client.HTTPConnection(self.host, self.port, timeout=timeout_seconds)) as connection:
-                self._send_headers(connection, method, path, headers or {})
+                sent_token = self._send_headers(connection, method, path, headers or {})
                 with http.client.HTTPResponse(connection.sock, method=method) as response:
                     # A peer that refuses the request may close the connection; its response is still readable.
                     with suppress(ConnectionError, ssl.SSLEOFError):
@@ -179,7 +187,7 @@ class ApiConnection:
                         if on_sent is not None:
                             on_sent(connection.sock)
                     response.begin()
-                    if response.status == 401 and self._reload_token():
+                    if response.status == 401 and self._reload_token(sent_token):
                         raise PeerUnreachableError(f"the peer at {self.url} is replacing the study's token")
                     if response.status >= 300:
                         raise self._read_error(response)
@@ -201,29 +209,32 @@ class ApiConnection:
         stream.settimeout(None)
         return stream
 
-    def _reload_token(self) -> bool:
+    def _reload_token(self, refused_token: str) -> bool:
         """Return whether to retry. After a wipe or a restore, the peer writes a new token and then accepts it."""
         if (path := self._token_path) is None:
             return False
         try:
             age_seconds = time.time() - path.stat().st_mtime
-            previous_token, self._token = self._token, read_token(path)
+            self._token.value = token = read_token(path)
         except (OSError, SwarmLedgerError):
             return self._is_consortium_study
-        return self._token != previous_token or (self._is_consortium_study and 0 <= age_seconds < _NEW_TOKEN_SECONDS)
+        return token != refused_token or (self._is_consortium_study and 0 <= age_seconds < _NEW_TOKEN_SECONDS)
 
     def _send_headers(
         self, connection: http.client.HTTPConnection, method: str, path: str, headers: Mapping[str, str]
-    ) -> None:
+    ) -> str:
+        """Return the token that was sent."""
+        token = self._token.value
         connection.connect()
         if self._verification is not None:
             connection.sock = self._verification.start_tls(connection.sock, self.host)
         elif (environment := self._plain_http_environment) is not None:
             check_plain_http_host(connection.sock.getpeername()[0], environment, f"the host of {self.url}")
         connection.putrequest(method, path)
-        for name, value in {"Authorization": f"Bearer {self._token}", **headers}.items():
+        for name, value in {"Authorization": f"Bearer {token}", **headers}.items():
             connection.putheader(name, value)
         connection.endheaders()
+        return token
 
     def _request_channel(self) -> dict[str, str]:
         streams: list[socket.socket] = []
