@@ -110,3 +110,41 @@ def test_ledger_that_no_member_has_fails_no_check(create_consortium):
     for peer in study:
         wait_until(lambda peer=peer: is_check_passed(peer.site), "the check")
         assert not peer.path.exists()
+
+
+def test_check_before_an_erasure_repairs_the_copies_that_running_members_have_lost(create_consortium):
+    consortium = create_consortium(3)
+    study = create_deleted_study(consortium)
+    expected_ledger = read_ledger(study[0])
+    for peer in study:
+        wait_for_ledger(consortium, peer, expected_ledger)
+    shutil.rmtree(study[1].data_path)
+    (study[2].data_path / DATABASE_NAME).write_bytes(b"corrupt" * 1000)
+    wait_until(lambda: is_check_passed(consortium[0]), "the check")
+    assert [read_ledger(peer) for peer in study] == [expected_ledger] * 3
+
+
+def test_check_before_an_erasure_fails_unless_a_majority_of_other_members_serves_the_ledger(create_consortium):
+    consortium = create_consortium(3)
+    study = create_deleted_study(consortium)
+    wait_until(lambda: is_check_passed(consortium[0]), "the check")
+    with Site(study[2].path).lock():
+        result = run_command("status", consortium[0].path, "--check", check=False)
+        assert result.returncode == 1 and "study tumor: too few members have confirmed" in result.stdout
+        run_command("status", consortium[0].path, "--check", "--no-verify")
+
+
+def test_site_creates_no_directory_until_a_member_has_the_ledger(create_consortium):
+    """The third site has the study's draft, but not its finish."""
+    consortium = create_consortium(3)
+    study = create_deleted_study(consortium, consortium[2:])
+    for peer in study[:2]:
+        peer.site.stop()
+    shutil.rmtree(study[0].path)
+    consortium.start([consortium[0], consortium[2]])
+    wait_until(lambda: "after 0.5.0" in run_command("status", consortium[0].path, "--check", check=False).stdout)
+    shutil.rmtree(study[1].path)
+    consortium[1].start()
+    assert not study[0].path.exists()
+    wait_until(lambda: is_check_passed(consortium[0]), "the check")
+    run_command("verify", consortium[0].path)

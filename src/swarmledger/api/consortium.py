@@ -195,7 +195,13 @@ async def check_status(request: web.Request) -> web.Response:
     Monitoring resumes no finished study, so it gets their last warnings here.
     """
     supervisor, status = request.app[SUPERVISOR], _decode_response(await status_check.check_status(request))
-    alerts = await supervisor.check_ended_studies(is_deleted_only="max_age_seconds" in request.query)
+    is_erasing = "max_age_seconds" in request.query
+    alerts = await supervisor.check_ended_studies(is_deleted_only=is_erasing)
+    if is_erasing and not status["warnings"]:
+        alerts_of_copies, status["is_verifying"] = await supervisor.check_deleted_copies(
+            status_check.get_max_age_seconds(request)
+        )
+        alerts += alerts_of_copies
     warnings = status["warnings"] + [alert.message for alert in supervisor.find_site_warnings() + alerts]
     return create_json_response(status | {"warnings": warnings, "studies": supervisor.describe_studies()})
 

@@ -15,8 +15,12 @@ class _CheckQuery(msgspec.Struct, forbid_unknown_fields=True):
     max_age_seconds: Annotated[float, msgspec.Meta(ge=0)] = math.inf
 
 
+def get_max_age_seconds(request: web.Request) -> float:
+    return parse_query(request, _CheckQuery).max_age_seconds
+
+
 async def check_status(request: web.Request) -> web.Response:
-    result = await check_erasure(request.app[PEER], parse_query(request, _CheckQuery).max_age_seconds)
+    result = await check_erasure(request.app[PEER], get_max_age_seconds(request))
     fields = {"warnings": [alert.message for alert in result.alerts], "is_verifying": result.is_verifying}
     return create_json_response(describe_status(get_view(request)) | fields)
 

@@ -58,6 +58,7 @@ logger = logging.getLogger(__name__)
 
 IDLE_SECONDS = 30.0
 """A finished study is suspended after this long without a request."""
+DELETED_LEDGER_ADVICE = "its other members must be online with a release after 0.5.0"
 _POLL_SECONDS = 1.0
 _START_POLL_SECONDS = 0.1
 _START_TIMEOUT_SECONDS = 20.0
@@ -204,6 +205,8 @@ class StudyRunner:
         if self.peer is not None:
             state, round_number = get_peer_state(self.peer), self.peer.history.state.round
             return msgspec.structs.replace(summary, state=state, committed_round=round_number)
+        if self.deleted_ledger is not None:
+            summary = msgspec.structs.replace(summary, committed_round=self.deleted_ledger.state.round)
         if self._is_deleted:
             return msgspec.structs.replace(summary, state="recovering" if self._lacks_final_records() else "deleted")
         if self._error:
@@ -223,6 +226,13 @@ class StudyRunner:
             return True
         return (study := self._find_own_deletion()) is not None and not ledger.is_complete(study)
 
+    async def confirm_deleted_copies(self, min_read_at: float) -> bool:
+        """Return False if too few members have read this site's records of a deleted study since `min_read_at`."""
+        ledger, study = self.deleted_ledger, self._find_own_deletion()
+        if ledger is None or study is None or not ledger.is_complete(study):
+            return True
+        return ledger.copies_confirmed_at >= min_read_at or await ledger.confirm_copies(study)
+
     def find_warnings(self) -> list[Alert]:
         """A passive peer may not hear the members, so it has the warnings of its last suspension."""
         if self._error:
@@ -230,7 +240,7 @@ class StudyRunner:
         if self.deleted_ledger is not None and self._lacks_final_records():
             message = (
                 f"it is deleted, and this site has its ledger only up to round {self.deleted_ledger.state.round}; "
-                "another of its members must be online with a release after 0.5.0"
+                f"{DELETED_LEDGER_ADVICE}. If none has the ledger, move {self.site.path} out of the site directory"
             )
             return [Alert("study_failed", message)]
         alerts = [] if self._is_deleted else list(self._summary.warnings)
@@ -313,21 +323,18 @@ class StudyRunner:
                 delay_seconds = min(2 * delay_seconds, max_delay_seconds)
 
     async def _run_deleted_study(self) -> None:
-        """Delete the models, and return once the ledger is complete."""
+        """Delete the models, and keep the ledger complete."""
         self.deleted_ledger = None
         async with self._lock_directory():
             await asyncio.to_thread(self._delete_models)
             genesis = await asyncio.to_thread(self._read_genesis)
-            disk = await asyncio.to_thread(self._open_disk, genesis)
-        ledger = DeletedLedger(self._root, genesis, disk, self._lock_directory)
+        ledger = DeletedLedger(self._root, genesis, functools.partial(self._open_disk, genesis), self._lock_directory)
         await ledger.load_state()
         self.deleted_ledger, self._error, self.is_checked = ledger, None, True
-        self._summary.committed_round = ledger.state.round
         await self._changed.wait_until(self._find_own_deletion)
         if (study := self._find_own_deletion()) is not None:
             await asyncio.to_thread(record_final_decisions, self.site.path, study.decision_count)
-            await ledger.fetch_records(study)
-            self._summary.committed_round = ledger.state.round
+            await ledger.maintain_records(study)
 
     async def _run_peer(self) -> None:
         """Return once the study is suspended or deleted."""

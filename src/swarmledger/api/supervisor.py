@@ -14,9 +14,9 @@ import msgspec
 
 from swarmledger.api.hosting import PeerHost
 from swarmledger.api.study_checks import check_suspended_studies
-from swarmledger.api.study_runner import StudyRunner, StudySummary
+from swarmledger.api.study_runner import DELETED_LEDGER_ADVICE, StudyRunner, StudySummary
 from swarmledger.api.warnings.alert import Alert
-from swarmledger.api.warnings.erasure import omit_final_notes
+from swarmledger.api.warnings.erasure import CheckResult, omit_final_notes
 from swarmledger.consortium import views
 from swarmledger.consortium.admissions import get_admission_state
 from swarmledger.consortium.budget import SiteBudget, StudyUsage, estimate_initial_reservation, measure_directory_bytes
@@ -206,6 +206,21 @@ class StudySupervisor:
         ]
         return omit_final_notes(self.find_study_warnings(names))
 
+    async def check_deleted_copies(self, max_age_seconds: float) -> CheckResult:
+        """Check that the deleted studies' ledgers outlast this disk. A repetition skips the confirmed ones."""
+        started_at = self.root.now
+        for name, runner in sorted(self.runners.items()):
+            if not await runner.confirm_deleted_copies(started_at - max_age_seconds):
+                message = (
+                    f"study {name}: too few members have confirmed the ledger of this deleted study, so erase no disk; "
+                    f"{DELETED_LEDGER_ADVICE}. If all have left, move {runner.site.path} to an archive"
+                )
+                return CheckResult([Alert("under_replicated", message, [name])])
+            if self.root.now > started_at + _CHECK_TIMEOUT_SECONDS:
+                message = "the members are still reading the ledgers of deleted studies; repeat the check"
+                return CheckResult([Alert("under_replicated", message)], is_verifying=True)
+        return CheckResult([])
+
     def _find_history(self, name: str) -> History | None:
         runner = self.runners.get(name)
         return runner.peer.history if runner and runner.peer else None
@@ -300,6 +315,7 @@ class StudySupervisor:
         for proposal, index, study in iterate_studies(get_catalog(self.root)):
             if runner := self.runners.get(study.name):
                 runner.handle_record(proposal, study)
+            is_lost: bool | None = False
             if study.is_deleted and self.root.key in study.final_keys:
                 is_lost = study.name not in self._founded_names and await is_ledger_lost(self.root, study)
                 if is_lost is not None:
@@ -308,6 +324,9 @@ class StudySupervisor:
                 expected_names.add(study.name)
                 if study.study_id and study.name not in self._founded_names:
                     with self._record_error(study.name):
+                        if is_lost is None:
+                            # Without a source, the new directory would fail every check and `verify` permanently.
+                            raise SwarmLedgerError(f"it is deleted, and to recover its ledger, {DELETED_LEDGER_ADVICE}")
                         await self._install_study(proposal, index)
         if (
             names := self.runners.keys() - expected_names - self._founded_names

@@ -106,13 +106,16 @@ class DeletedLedgerRequest(Record, frozen=True, tag=77):
 
     study_id: bytes
     position: Position
+    is_check: bool = False
+    """Whether the receiver must first read and check its whole database."""
 
 
 class DeletedLedgerReply(Record, frozen=True):
-    """`segment` is empty only if the receiver has no such record. `is_finished` describes its whole ledger."""
+    """`segment` is empty only if the receiver has no such record. The other fields describe its whole ledger."""
 
     segment: Segment
     is_finished: bool
+    position: Position = 0, 0
 
 
 ConsortiumRequest = DraftRequest | ResumeRequest | AdmissionRequest | DeletedLedgerRequest
