@@ -1,5 +1,7 @@
 """A site's decisions about code and its trainers' tokens, under read errors, links and restores."""
 
+import errno
+import os
 import shutil
 from pathlib import Path
 
@@ -151,6 +153,23 @@ def test_restore_replaces_the_tokens_of_the_site_and_its_studies_once(site, tmp_
     assert read_approval(site) == "suspended"
     run_command("confirm-permissions", site.path, "--yes")
     assert (read_approval(site), start_site(site)) == ("none", new_tokens)
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_later_start_replaces_the_tokens_that_a_full_disk_has_kept(site, tmp_path, monkeypatch, is_snapshot):
+    sync_file, previous_tokens = os.fsync, start_site(site)
+
+    def sync_on_full_disk(descriptor):
+        if os.path.isfile(descriptor) and os.fstat(descriptor).st_size:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        sync_file(descriptor)
+
+    site = site if is_snapshot else Site(shutil.copytree(site.path, tmp_path / "restored"))
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", sync_on_full_disk)
+        assert start_site(site, is_restored=is_snapshot) == previous_tokens
+    run_command("confirm-permissions", site.path, "--yes")
+    assert (new_tokens := start_site(site)).isdisjoint(previous_tokens) and start_site(site) == new_tokens
 
 
 def test_confirmation_before_the_start_keeps_the_tokens_of_a_moved_site(site, tmp_path):

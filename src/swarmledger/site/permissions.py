@@ -30,6 +30,7 @@ from swarmledger.site.directory import (
     Site,
 )
 from swarmledger.site.studies import list_study_paths
+from swarmledger.storage.disk import is_disk_full
 from swarmledger.storage.identity import read_birth_time
 
 logger = logging.getLogger(__name__)
@@ -38,6 +39,8 @@ SUSPENSION_CAUSE = (
     "the site directory was restored or copied, which may have undone a revocation; see "
     "`swarmledger confirm-permissions SITE_DIR`"
 )
+_RESTORED_TOKENS_NAME = "restored-tokens"
+"""An empty file, which needs no block of a full disk, while a start still has to replace the tokens."""
 
 
 class _Stamp(msgspec.Struct):
@@ -93,20 +96,26 @@ def check_restored_permissions(site: Site, *, is_restored: bool, is_data_copy: b
         has_permissions = has_records or bool(site.config.trusted_code_authors)
         is_new_restore = is_restored or (is_data_copy and stored is None)
         stamp = _Stamp("", secrets.token_hex(16), True) if is_new_restore else stored or _Stamp("", None)
+        marker_path = site.path / _RESTORED_TOKENS_NAME
+        has_restored_tokens = stamp.has_restored_tokens or marker_path.exists()
         try:
             if is_new_restore:
                 _write_stamp(site.path, stamp)
                 is_new_restore = False
-            if stamp.has_restored_tokens:
+            if has_restored_tokens:
                 _replace_site_tokens(site)
+                marker_path.unlink(missing_ok=True)
             if (tokens_hash := _hash_site_tokens(site)) != stamp.tokens_hash:
                 _write_stamp(site.path, _Stamp("", stamp.suspension_id, tokens_hash=tokens_hash))
         except (SwarmLedgerError, OSError) as error:
             if is_new_restore and has_permissions:
                 raise
             # A peer must also start on a full disk. The next start repeats this.
-            if stamp.has_restored_tokens:
+            if has_restored_tokens:
                 logger.warning("cannot replace the restored api.token and read.token: %s", error)
+                if is_disk_full(error.__cause__ or error):
+                    with contextlib.suppress(SwarmLedgerError):
+                        write_file(marker_path, b"", overwrite=True)
     if stamp.suspension_id and has_permissions:
         logger.warning("the earlier code approvals and trainers' tokens are suspended: %s", SUSPENSION_CAUSE)
 
