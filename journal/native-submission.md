@@ -41,7 +41,7 @@ One peer of 40 with 20 MB and `int2`, in CPU milliseconds per round, from timers
 | A bit that flips between a kernel and the digest passes | Each run hashes its own output. |
 | A second copy of the chunk format | That remains, in about 60 lines. The NumPy sample compares it with the codec's in every round, and the self-test has the same known answers for both. |
 
-Every attempt uses the native call. A retry through the codec would have passed with a broken `encode_batches`, and kept that function's earlier batches. A batch with float64, booleans, index tensors or an invalid value takes the codec, which has those checks and error messages.
+Every attempt uses the native call. A retry through the codec would have passed with a broken `encode_batches`, and kept that function's earlier batches. A chunk with float64, booleans or index tensors, and a batch with an invalid value, take the codec, which has those checks and error messages.
 
 The copy from the ring now sums each chunk, and derives the block's checksum from those sums. That saves one pass, and one release of the GIL under the pipeline's lock.
 

@@ -16,6 +16,7 @@ from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.schema import SchemaError, TensorSpec
 from swarmledger.round.blocks import Block, BlockSource, copy_block
+from swarmledger.round.checks import stage
 from swarmledger.round.checks.health import KernelHealth, MismatchError
 from swarmledger.round.checks.stage import StageCheck
 from swarmledger.round.submit import PlainSubmission, UpdateRequest
@@ -35,11 +36,12 @@ class AlignedBody(BlockSource):
 
     max_job_count = 1
 
-    def __init__(self, data):
-        self._blocks = iter([copy_block(data, LAYOUT.chunk_size)[0]])
+    def __init__(self, data, layout):
+        self._header = layout.header
+        self._blocks = iter([copy_block(data, layout.chunk_size)[0]])
 
     async def __aiter__(self):
-        yield LAYOUT.header
+        yield self._header
 
     async def iterate_jobs(self, process_block):
         yield asyncio.to_thread(process_block)
@@ -52,20 +54,22 @@ class AlignedBody(BlockSource):
 
 
 class Peer:
-    def __init__(self, compression):
+    def __init__(self, compression, layout=LAYOUT):
+        self.layout = layout
         settings = SimpleNamespace(merged_encoding=compression, merge="mean")
         self.health = KernelHealth(b"key", lambda: settings, mock.Mock())
-        self.codec = create_codec(LAYOUT, compression, "mean", None, b"seed")
+        self.codec = create_codec(layout, compression, "mean", None, b"seed")
         services = mock.MagicMock(kernel_health=self.health)
-        services.store.files.layout, services.context.runtime = LAYOUT, ThreadRuntime()
+        services.store.files.layout, services.context.runtime = layout, ThreadRuntime()
         self.submission = PlainSubmission("site", 1, Scratch(mock.Mock(), 2**20), self.codec, services)
 
     def submit_update(self, update=UPDATE):
-        content = LAYOUT.header + BASE.tobytes()
+        content = self.layout.header + BASE.tobytes()
         file = mock.Mock(read=lambda offset, byte_count: bytearray(content[offset : offset + byte_count]))
-        base = StoredModel(bytes(32), b"".join(hash_chunks(BASE_CHUNKS)), ChunkFile(file, LAYOUT))
+        base = StoredModel(bytes(32), b"".join(hash_chunks(BASE_CHUNKS)), ChunkFile(file, self.layout))
         assert base.has_chunks(dict(enumerate(BASE_CHUNKS)))
-        asyncio.run(self.submission.read_update(UpdateRequest(1, b"", 1), AlignedBody(update.tobytes()), base))
+        body = AlignedBody(update.tobytes(), self.layout)
+        asyncio.run(self.submission.read_update(UpdateRequest(1, b"", 1), body, base))
 
     def has_correct_chunks(self):
         chunks = dict(enumerate(row.tobytes() for row in UPDATE))
@@ -166,3 +170,17 @@ def test_invalid_value_is_an_error_of_the_trainer(peer):
     with pytest.raises(SchemaError, match="flat index 517"):
         peer.submit_update(update)
     assert not peer.health.has_mismatch
+
+
+@pytest.mark.parametrize("compression", ["lossless", "int8", "int2"])
+@pytest.mark.parametrize("dtype", ["I64", "F64"])
+def test_deferred_sample_passes_if_its_batch_has_a_chunk_that_needs_the_codec(monkeypatch, compression, dtype):
+    """The codec and the batch encoder round the distances of the sampled chunks differently."""
+    monkeypatch.setattr(stage, "_MIN_DEFERRING_CHUNK_COUNT", 1)
+    monkeypatch.setattr(StageCheck, "_select_sample", lambda _, indices, *__: set(indices) - {0})
+    shapes = [(200,), (7, 8)] * 3
+    tensors = [TensorSpec(f"tensor{index}", "F32", shape) for index, shape in enumerate(shapes)]
+    peer = Peer(compression, ModelLayout([TensorSpec("first", dtype, (128,)), *tensors]))
+    peer.submit_update(np.concatenate([BASE[:1], UPDATE[1:]]))
+    assert peer.submission.chunks.chunk_count == len(BASE)
+    assert not peer.health.is_faulty and not peer.health.has_mismatch

@@ -230,7 +230,7 @@ class PlainSubmission(Submission):
 
         def encode_natively(bases: Mapping[int, Buffer]) -> NativeRuns[ChunkFigures] | None:
             checksums.clear()
-            if not (is_batch_encoder_enabled() and _find_special_chunks(self._layout).isdisjoint(bases)):
+            if not is_batch_encoder_enabled():
                 return None
             batch = batch_encoder.create_batch(self._layout, self._parameters, chunks, bases)
             test = self._health.get_encoding_test()
@@ -262,9 +262,14 @@ class PlainSubmission(Submission):
                 for (index, (data, square)), digest in zip(encoded.items(), digests, strict=True)
             }
 
-        last_index = self._layout.chunk_count - 1
+        # The two functions round distances differently, and a deferred sample repeats only a part of its batch. So
+        # the choice between them depends on the chunk alone.
+        special_indices = chunks.keys() & _find_special_chunks(self._layout)
+        arguments = encode_chunks, self._layout.chunk_count - 1, self._store_results
+        if special_indices:
+            self._check.compute_and_store(base, special_indices, *arguments)
         self._check.compute_and_store(
-            base, chunks, encode_chunks, last_index, self._store_results, compute_natively=encode_natively
+            base, chunks.keys() - special_indices, *arguments, compute_natively=encode_natively
         )
         return checksums
 
