@@ -30,6 +30,8 @@ class Configuration:
     complete_ballots: bool = False
     rollbacks: bool = False
     decisions: bool = False
+    overwrites: bool = False
+    """Whether a promise for the second instance replaces the promise and the vote of the first."""
     unmasking: bool = False
     retention: bool = False
     max_rollbacks: int = -1
@@ -102,6 +104,7 @@ CONFIGURATIONS: dict[
     "rollbacks": Configuration(3, 3, 2, rollbacks=True, skips=True, unmasking=True),
     "decisions": Configuration(3, 3, 1, round2_ballots=2, decisions=True, copies=True, restores=True, unmasking=True),
     "decisions_rollbacks": Configuration(3, 3, 1, round2_ballots=1, decisions=True, rollbacks=True),
+    "overwrites": Configuration(3, 3, 2, round2_ballots=1, decisions=True, copies=True, overwrites=True),
     "backups": Configuration(3, 3, 2, copies=True, restores=True, wipes=True, backups=True, skips=True),
     "markers": Configuration(2, 2, 2, rollbacks=True, backups=True),
     "grown": Configuration(3, 1, 3, next_members=3, copies=True, wipes=True, backups=True, outdated=True),
@@ -199,6 +202,7 @@ RULES = {
     "FIRST_VOTE_NEEDS_MODEL": ("retention", "durability"),
     "NEW_MODEL_NEEDS_STORAGE": ("retention", "durability"),
     "PHASE1_PER_DECISION": ("decisions", "agreement"),
+    "NEXT_PROMISE_CLOSES_INSTANCE": ("overwrites", "agreement"),
     "AHEAD_MARKER_DISTRUSTS": ("rollbacks", "agreement"),
     "MISSING_MARKER_DISTRUSTS": ("rollbacks", "agreement"),
     "MARKER_COVERS_PROMISE": ("rollbacks", "agreement"),

@@ -16,10 +16,20 @@
 #define CAN_WRITE true
 #endif
 
+/* A disk holds one instance's promise and vote. The write of the next promise may be that of the decision itself. */
+#if OVERWRITES
+#define OVERWRITE_INSTANCE \
+    if :: r == 1 -> self.disk.promised[0] = 0; self.disk.accepted[0] = 0 :: else fi
+#define IS_INSTANCE_OPEN (r == 1 || self.disk.promised[1] == 0 || !RULE(NEXT_PROMISE_CLOSES_INSTANCE))
+#else
+#define OVERWRITE_INSTANCE skip
+#define IS_INSTANCE_OPEN true
+#endif
+
 /* Proposer: start phase 1. An all-member ballot may start at any time, and names trusted incarnations too. */
 
 #define CAN_START(all_member, new_rank) ( \
-    CAN_WRITE && this.rank == 0 && (r == 0 || KNOWN_PARENT != 0) && \
+    CAN_WRITE && IS_INSTANCE_OPEN && this.rank == 0 && (r == 0 || KNOWN_PARENT != 0) && \
     HAS(self.listing_entries, KNOWN_VOTER_ENTRY) && \
     (new_rank > RANK(self.disk.promised[r]) || new_rank == RANK(self.disk.promised[r]) && MAY_RESUME) && \
     (all_member -> (COPIES || BACKUPS || VOTE_WITNESS || HAS_ROLLBACK_LIMIT) : \
@@ -39,6 +49,7 @@
 
 inline store_promise() {
     self.disk.promised[r] = b;
+    OVERWRITE_INSTANCE;
     WRITE_MARKER(RULE(MARKER_COVERS_PROMISE));
     ADVANCE_WITNESS(RULE(WITNESS_COVERS_PROMISE));
     self.promised_ballots = self.promised_ballots | ((PRUNE == 0) << b);
@@ -84,7 +95,7 @@ inline start_ballot(all_member, new_rank) {
 /* Voter: promise. A repeated prepare is answered again. The proposer may use the promise at any later time. */
 
 #define CAN_PROMISE ( \
-    CAN_WRITE && this.in_phase1 && IS_PHASE1_VOTER(p) && !HAS_PROMISED(p) && \
+    CAN_WRITE && IS_INSTANCE_OPEN && this.in_phase1 && IS_PHASE1_VOTER(p) && !HAS_PROMISED(p) && \
     (this.rank >= RANK(self.disk.promised[r]) || !RULE(PROMISE_ONLY_HIGHER)) && \
     (this.is_all_member -> \
         (HAS(self.disk.naming_ballots, b) || !RULE(NAMED_INCARNATION)) : \
@@ -253,7 +264,7 @@ inline check_commit() {
     (this.rank == RANK(self.disk.promised[r]) || !RULE(UNTRUSTED_EXACT_BALLOT)) && \
     (HAS(self.disk.own_promise_rounds, r) || !RULE(UNTRUSTED_OWN_PROMISE)))
 #define CAN_ACCEPT ( \
-    CAN_WRITE && this.entry != 0 && IS_PHASE2_VOTER(p) && self.disk.accepted[r] != b && \
+    CAN_WRITE && IS_INSTANCE_OPEN && this.entry != 0 && IS_PHASE2_VOTER(p) && self.disk.accepted[r] != b && \
     (this.rank >= RANK(self.disk.promised[r]) || !RULE(ACCEPT_RESPECTS_PROMISE)) && \
     (IS_PHASE2_TRUSTED || UNTRUSTED_MAY_ACCEPT))
 
@@ -267,6 +278,7 @@ inline accept_entry() {
     printf("step: peer %d accepts entry %d in ballot %d\n", p, this.entry, b);
     self.stored_entries = self.stored_entries | ((RULE(MODEL_BEFORE_VOTE) && HAS_MODEL && NEEDS_STORED_MODEL) << MODEL);
     self.disk.accepted[r] = b;
+    OVERWRITE_INSTANCE;
     WRITE_MARKER(RULE(MARKER_COVERS_VOTE));
     ADVANCE_WITNESS(RULE(WITNESS_COVERS_VOTE));
     self.disk.promised[r] = (RULE(ACCEPT_RAISES_PROMISE) -> b : self.disk.promised[r]);
