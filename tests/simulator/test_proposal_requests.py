@@ -540,3 +540,28 @@ def test_repeated_request_in_one_batch_approves_no_proposal_of_another_site(monk
         assert study.checker.state.is_training
 
     assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_same_batch", [True, False])
+def test_approval_of_an_ended_number_is_not_repeated_after_the_correction_of_its_site(monkeypatch, is_same_batch):
+    async def run_scenario(study):
+        first, second = study.sites[:2]
+        await wait_for_more_rounds(study, 1)
+        (response,) = await propose_at_sites(study, [second if is_same_batch else first], set_rate(1))
+        await wait_until(study, lambda: second.peer.pending.proposals, "the proposal")
+        if is_same_batch:
+            monkeypatch.setattr(CommandSubmitter, "send_batch", lambda submitter: None)
+        else:
+            suspend_commands(monkeypatch, second)
+        requests = []
+        for rate in (1, 2):
+            requests.append(asyncio.ensure_future(propose_at_sites(study, [second], set_rate(rate))))
+            await wait_until(study, lambda: len(second.peer.commands._requests) == len(requests), "the request")
+        if not is_same_batch:
+            assert len(second.peer.commands._batch) == 1
+            await send_request(study, first, approvals.withdraw_approval, response["proposal_id"])
+        monkeypatch.undo()
+        await asyncio.gather(*requests)
+        assert [item.change for item in second.peer.pending.select_approved_by(second.key).values()] == [set_rate(2)]
+
+    assert_scenario_passes(run_scenario, 3)

@@ -326,11 +326,15 @@ async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, 
 
     def create_operation(pending: PendingProposals) -> ChangeApprovals:
         nonlocal number
-        number = find_committed_number(peer, pending, proposal_id)
+        number = find_committed_number(peer, pending, proposal_id) if peer.commands.request_count == 1 else None
         check_capacity(pending, proposal_id, proposal.change)
         check_compatibility(peer, pending, proposal, leader_deferred_ids)
         check_replaced_retention(peer, pending, proposal.change)
         return ChangeApprovals((proposal,)) if number is None else ChangeApprovals(approved_numbers=(number,))
+
+    def needs_retry() -> bool:
+        """All other approvals may have been withdrawn first, which ends the number."""
+        return number not in (None, peer.pending.numbers.get(proposal_id)) and not has_ended(peer, proposal)
 
     proposal_id = compute_proposal_id(peer.history.state.study_id, proposal)
     if is_unsupported(proposal.change):
@@ -339,10 +343,7 @@ async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, 
             f"this release does not support the ledger format of proposal {proposal_id.hex()}; install a newer one",
         )
     leader_deferred_ids = await _fetch_deferred_ids(peer, proposal)
-    replaced = await _change_approvals(peer, create_operation, [proposal_id])
-    # All other approvals may have been withdrawn first, which ends the number.
-    while number not in (None, peer.pending.numbers.get(proposal_id)) and not has_ended(peer, proposal):
-        replaced |= await _change_approvals(peer, create_operation, [proposal_id])
+    replaced = await _change_approvals(peer, create_operation, [proposal_id], needs_retry)
     if isinstance(proposal.change, Revert):
         await _await_final_merge(peer)
     if not _is_applied(peer, proposal_id):
@@ -380,7 +381,10 @@ async def _fetch_deferred_ids(peer: Peer, proposal: Proposal) -> list[bytes] | N
 
 
 async def _change_approvals(
-    peer: Peer, create_operation: Callable[[PendingProposals], ChangeApprovals], proposal_ids: Collection[bytes] = ()
+    peer: Peer,
+    create_operation: Callable[[PendingProposals], ChangeApprovals],
+    proposal_ids: Collection[bytes] = (),
+    needs_retry: Callable[[], bool] = lambda: False,
 ) -> dict[bytes, Proposal]:
     """Commit a command, unless all of its `proposal_ids` are applied first. Return the approvals that it has ended."""
     if not peer.history.state.is_finished:
@@ -406,7 +410,7 @@ async def _change_approvals(
     def is_obsolete() -> bool:
         return bool(proposal_ids) and all(_is_applied(peer, item) for item in proposal_ids)
 
-    await peer.commands.submit_command(create_checked_operation, is_obsolete)
+    await peer.commands.submit_command(create_checked_operation, is_obsolete, needs_retry)
     return replaced
 
 

@@ -37,6 +37,7 @@ OperationFactory = Callable[[StudyState], Operation]
 @dataclasses.dataclass(eq=False)
 class _Request:
     create_operation: OperationFactory
+    needs_retry: Callable[[], bool]
     is_import: bool
     waiting_since: float
     missed_commit_count: int = 0
@@ -70,15 +71,24 @@ class CommandSubmitter:
         self._batch_holder: Key | None = None
         """The leader that was last sent the batch, if that is large enough to be renewed."""
 
+    @property
+    def request_count(self) -> int:
+        return len(self._requests)
+
     async def submit_command(
         self,
         create_operation: OperationFactory,
         is_obsolete: Callable[[], bool] = lambda: False,
+        needs_retry: Callable[[], bool] = lambda: False,
         *,
         is_import: bool = False,
     ) -> None:
-        """Return once a majority of the members has the command, or `is_obsolete`. After an error it may commit."""
-        request = _Request(create_operation, is_import, self._get_time())
+        """Return once a majority of the members has the command, or `is_obsolete`. After an error it may commit.
+
+        If `needs_retry` holds at the commit, the command is created again, before those that are not signed yet. So it
+        may hold only for a command that was created at a `request_count` of 1.
+        """
+        request = _Request(create_operation, needs_retry, is_import, self._get_time())
         self._requests[request] = None
         self._stepper.wake()
         try:
@@ -99,10 +109,13 @@ class CommandSubmitter:
             commands = value.list_commands() if isinstance(value, Entry) else value.commands
             signatures = {command.signature for command in commands}
             for request in [request for request, command in self._batch.items() if command.signature in signatures]:
-                request.is_committed, request.waiting_since = True, self._get_time()
+                del self._batch[request]
+                request.waiting_since = self._get_time()
+                if request.needs_retry():
+                    continue
+                request.is_committed = True
                 if isinstance(value, Entry) and value.changes_members:
                     request.handover = (value.round + 1, 0), self._get_time()
-                del self._batch[request]
                 self._requests.pop(request, None)
         member_count = len(self._replica.history.state.members)
         is_full = self._requests and len(encode_value(value.commands)) >= compute_decision_bytes(member_count)
