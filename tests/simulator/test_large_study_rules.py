@@ -1,6 +1,7 @@
 """The rules for more than 128 members, applied to small studies with several groups."""
 
 import asyncio
+import errno
 import itertools
 
 import pytest
@@ -12,7 +13,9 @@ from swarmledger import tuning
 from swarmledger.ledger.governance import SetSettings
 from swarmledger.peer.driver import Driver
 from swarmledger.peer.evaluations import submit_evaluation
+from swarmledger.peer.queries import wait_for_proposed_commands
 from swarmledger.protocol.attestations import find_attested_keys
+from swarmledger.replica.actions import Write
 from swarmledger.replica.entry_builder import EntryBuilder
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -24,7 +27,7 @@ from tests.simulator.scenarios import (
     wait_until,
     withhold_merged_chunks,
 )
-from tests.simulator.test_proposal_requests import list_states, propose_at_sites
+from tests.simulator.test_proposal_requests import list_states, propose_at_sites, send_request, set_rate
 
 STUDY = {"parameter_count": 3000, "max_group_size": 16, "round_interval_seconds": 40.0, "close_early": True}
 
@@ -151,6 +154,48 @@ def test_voter_stores_a_decision_and_its_next_promise_in_one_write(monkeypatch):
         requests.cancel()
         # The simulated validation is fast, so a write often starts between the commit's arrival and the prepare's.
         assert sum(has_promises) > len(has_promises) / 4
+
+    assert_scenario_passes(run_scenario, 6, **STUDY | {"close_early": False})
+
+
+def test_voter_that_cannot_store_a_promise_still_stores_each_decision(monkeypatch):
+    async def run_scenario(study):
+        def refuse_voter_write(driver, write):
+            if write.voter is not None and driver._replica.key == site.key:
+                raise OSError(errno.EROFS, "Read-only file system")
+            write_state(driver, write)
+
+        await wait_for_full_round(study)
+        leader = await wait_for_next_leader(study)
+        await asyncio.sleep(1)
+        site, write_state = next(site for site in study.sites if site is not leader), Driver._write_state
+        monkeypatch.setattr(Driver, "_write_state", refuse_voter_write)
+        round_number = study.checker.state.round
+        assert list_states(await propose_at_sites(study, [site], set_rate(1))) == ["pending"]
+        assert study.checker.state.round == round_number
+        monkeypatch.undo()
+
+    assert_scenario_passes(run_scenario, 6, **STUDY | {"close_early": False})
+
+
+def test_read_waits_for_a_decision_that_the_next_prepare_has_overtaken(monkeypatch):
+    async def run_scenario(study):
+        async def perform_action(driver, action):
+            if isinstance(action, Write) and action.records and driver._replica.key == site.key:
+                await asyncio.sleep(0.3)
+            return await perform_original_action(driver, action)
+
+        await wait_for_full_round(study)
+        leader = await wait_for_next_leader(study)
+        await asyncio.sleep(1)
+        site = next(site for site in study.sites if site is not leader)
+        perform_original_action = Driver._perform_action
+        monkeypatch.setattr(Driver, "_perform_action", perform_action)
+        await propose_at_sites(study, [leader], set_rate(1))
+        await asyncio.sleep(0.1)
+        assert site.peer.replica.election.directive.value is None and not site.peer.pending.proposals
+        await send_request(study, site, wait_for_proposed_commands)
+        assert site.peer.pending.proposals
 
     assert_scenario_passes(run_scenario, 6, **STUDY | {"close_early": False})
 

@@ -94,9 +94,12 @@ async def require_own_records(peer: Peer) -> None:
 async def wait_for_proposed_commands(peer: Peer) -> None:
     """Another site may have committed and acknowledged them already, so a read waits for up to one heartbeat."""
     history, directive = peer.history, peer.replica.election.directive
-    if directive is not None and (value := directive.value) is not None and value.commands:
+    if directive is not None:
+        # The directive of the next instance can arrive before this peer has stored the decision.
+        round_number, decision_count = directive.prepare.position
+        position = round_number, decision_count + bool(directive.value and directive.value.commands)
         timeout_seconds = peer.replica.detector.heartbeat_seconds
-        await peer.stepper.wait_until(lambda: history.state.position > value.position, timeout_seconds)
+        await peer.stepper.wait_until(lambda: history.state.position >= position, timeout_seconds)
 
 
 async def wait_for_leader_log(peer: Peer) -> None:

@@ -138,7 +138,7 @@ class Replica:
         """The members' statuses that call for no fetch, and whose witness is recorded. A commit clears them."""
         self._probes: dict[Key, tuple[Call, float]] = {}
         self._stored_fork = fork
-        self._is_writing = self._has_ticked = False
+        self._is_writing = self._has_write_failed = self._has_ticked = False
 
     @property
     def is_far_behind(self) -> bool:
@@ -232,7 +232,7 @@ class Replica:
         """`result` has the type that `action` documents, or is None after a failure."""
         match action:
             case Write():
-                self._is_writing = False
+                self._is_writing, self._has_write_failed = False, not result
                 if result and action.voter is not None:
                     self.voter.record_stored_state(action.voter)
                 if not result and action.records:
@@ -431,7 +431,9 @@ class Replica:
         voter.check_records(records)
         directive = self.election.directive if self.quorum.has_caught_up and fork is None else None
         transition = voter.find_transition(None if records else directive)
-        if transition is None and records and records[-1][1].round == self.history.state.round:
+        has_only_decisions = records and records[-1][1].round == self.history.state.round
+        # A promise also needs the `vote_witness` and the markers, whose failure must not block the records.
+        if transition is None and has_only_decisions and not self._has_write_failed:
             transition = voter.find_next_promise(directive, records[-1][1])
         if transition is not None or records or fork is not self._stored_fork:
             self._is_writing = True
