@@ -1,7 +1,10 @@
 """What `validation_step` changes during `evaluate_model` is undone as a whole, and nothing else is written."""
 
+import collections
 import contextlib
+import functools
 import io
+import signal
 from types import SimpleNamespace
 
 import numpy as np
@@ -178,3 +181,94 @@ def test_outputs_in_an_object_with_an_open_file_are_removed():
     module = Module(collector=(collector := SimpleNamespace(file=io.StringIO(), outputs=[])))
     run_evaluation(module, lambda _: collector.outputs.append(1))
     assert collector.outputs == []
+
+
+@pytest.mark.parametrize("create_dictionary", [dict, functools.partial(collections.defaultdict, list)])
+def test_dictionary_keeps_the_keys_that_no_step_changes(create_dictionary):
+    tracker = {"validation": create_dictionary(losses=[], history=[]), "best": 9}
+
+    class TrackingModule(Module):
+        def validation_step(self):
+            tracker["validation"]["losses"].append(1)
+            tracker["last_loss"] = 1
+
+    with restore_validation_state(module := TrackingModule()):
+        module.validation_step()
+        tracker["validation"]["history"].append(1)
+        tracker["best"] = 1
+    assert tracker == {"validation": {"losses": [], "history": [1]}, "best": 1}
+
+
+def test_flag_that_a_signal_handler_sets_during_a_step_stays():
+    def handle_signal(signal_number, frame):
+        module.is_stopping = module.job.is_preempted = True
+
+    def change_state(module):
+        module.outputs.append(1)
+        signal.raise_signal(signal.SIGUSR2)
+        assert module.is_stopping
+
+    module = Module(outputs=[], job=SimpleNamespace(is_preempted=False))
+    previous_handler = signal.signal(signal.SIGUSR2, handle_signal)
+    try:
+        run_evaluation(module, change_state)
+    finally:
+        assert signal.signal(signal.SIGUSR2, previous_handler) is handle_signal
+    assert (module.outputs, module.is_stopping, module.job.is_preempted) == ([], True, True)
+
+
+def test_steps_do_not_read_the_elements_of_a_data_set_in_a_variable():
+    class Token(int):
+        def __repr__(self):
+            raise AssertionError("a step has read a token")
+
+    records = [{"input_ids": [Token(1)] * 64} for _ in range(100)]
+
+    class DataModule(Module):
+        def train_dataloader(self):
+            return records
+
+    run_evaluation(DataModule(), lambda _: records.append({}))
+    assert len(records) == 100
+
+
+def test_outputs_in_a_class_attribute_are_removed():
+    class CollectingModule(Module):
+        outputs, step_count = collections.deque(), 0
+
+    def change_state(module):
+        module.outputs.append(1)
+        CollectingModule.step_count += 1
+
+    run_evaluation(CollectingModule(), change_state)
+    assert (list(CollectingModule.outputs), CollectingModule.step_count) == ([], 0)
+
+
+@pytest.mark.parametrize("has_earlier_update", [False, True])
+def test_outputs_in_an_unregistered_torchmetrics_object_are_removed(has_earlier_update):
+    torchmetrics = pytest.importorskip("torchmetrics")
+    metrics = {"auc": torchmetrics.AUROC("binary"), "precision": torchmetrics.AveragePrecision("binary")}
+    metrics |= {"accuracy": torchmetrics.Accuracy("binary"), "recall": torchmetrics.Recall("binary")}
+    module = Module(metrics={"validation": (collection := torchmetrics.MetricCollection(metrics))})
+    scores, labels = torch.tensor([0.1, 0.9]), torch.tensor([0, 1])
+    if has_earlier_update:
+        collection.update(scores, labels)
+    with restore_validation_state(module):
+        module.validation_step(lambda _: collection.update(scores, 1 - labels))
+        collection.compute()
+    collection.update(scores, labels)
+    assert collection.compute() == dict.fromkeys(metrics, 1)
+
+
+def test_dictionary_that_grows_with_each_step_is_restored_without_reading_all_items():
+    class Prediction(int):
+        def __repr__(self):
+            raise AssertionError("a step has read a late item")
+
+    module = Module(predictions={"history": []})
+    with restore_validation_state(module):
+        for index in range(300):
+            value = Prediction() if index >= 200 else 0
+            module.validation_step(lambda module, item=(index, value): module.predictions.update([item]))
+        module.predictions["history"].append(1)
+    assert module.predictions == {"history": [1]}

@@ -6,7 +6,7 @@ import queue
 import socket
 import sys
 import threading
-from collections import deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from numbers import Number
@@ -24,7 +24,8 @@ _FRAMEWORK_PACKAGES = sys.stdlib_module_names - {"__main__"} | {
     "swarmledger",
     "torch",
 }
-_EXCLUDED_CLASS_NAMES = {"Dataset", "LightningDataModule", "Logger", "Module", "Tensor", "Trainer", "type"}
+_METRIC_CLASS_NAMES = {"Metric", "MetricCollection"}
+_EXCLUDED_CLASS_NAMES = {"Dataset", "LightningDataModule", "Logger", "Tensor", "Trainer", "type"}
 _RESOURCE_TYPES = (
     io.IOBase,
     queue.Queue,
@@ -34,6 +35,10 @@ _RESOURCE_TYPES = (
     type(threading.Lock()),
     type(threading.RLock()),
 )
+_SCALAR_TYPES = {bool, bytes, float, int, str, type(None)}
+# Other subclasses of `dict` may refuse a write, or keep a second copy of each item.
+NAMESPACE_TYPES = {dict, Counter, OrderedDict, defaultdict}
+_MAX_NAMESPACE_KEY_COUNT = 64
 # Each step reads every attribute of these objects twice.
 _MAX_OBJECT_COUNT = 256
 _MAX_DEPTH = 3
@@ -41,40 +46,51 @@ _MAX_ITEM_COUNT = 1024
 
 
 class Variable(NamedTuple):
-    """A global variable in its file's namespace, or a closure's cell."""
+    """A global variable in its file's namespace, an attribute of a class, or a closure's cell."""
 
-    storage: dict[str, Any] | CellType
+    storage: dict[str, Any] | type | CellType
     name: str
 
     def read_values(self) -> dict[str, Any]:
         """The result is empty while the variable is unbound."""
         with suppress(KeyError, ValueError):
             storage = self.storage
+            if isinstance(storage, type):
+                return {self.name: vars(storage)[self.name]}
             return {self.name: storage[self.name] if isinstance(storage, dict) else storage.cell_contents}
         return {}
 
     def write_value(self, value: Any) -> None:
         if isinstance(self.storage, dict):
             self.storage[self.name] = value
+        elif isinstance(self.storage, type):
+            setattr(self.storage, self.name, value)
         else:
             self.storage.cell_contents = value
 
     def delete_value(self) -> None:
         if isinstance(self.storage, dict):
             del self.storage[self.name]
+        elif isinstance(self.storage, type):
+            delattr(self.storage, self.name)
         else:
             del self.storage.cell_contents
 
 
 def find_variables(module: torch.nn.Module) -> list[Variable]:
-    """Return those that the module's methods use, also through other functions of the same files.
+    """Return those of the module's classes, and those that its methods use, also through functions of the same files.
 
     A scalar counts only if such a function assigns it, because a signal handler may set a flag that they read.
     """
     classes = [item for item in type(module).__mro__ if not _is_framework_class(item)]
     functions = [item for owner in classes for value in vars(owner).values() for item in _unwrap_functions(value)]
     namespace_ids = {id(function.__globals__) for function in functions}
-    variables: dict[tuple[int, str], Variable] = {}
+    variables = {
+        (id(owner), name): Variable(owner, name)
+        for owner in classes
+        for name, value in vars(owner).items()
+        if not (name.startswith("__") or hasattr(type(value), "__get__"))
+    }
     for function in functions:
         cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
         for item in _iterate_instructions(function.__code__):
@@ -104,6 +120,18 @@ def find_data_objects(roots: Sequence[Any]) -> list[Any]:
     return list(objects.values())
 
 
+def find_namespaces(roots: Sequence[Any]) -> list[dict[Any, Any]]:
+    """Return the small dictionaries among `roots` and inside each other, whose keys are like separate variables."""
+    namespaces: dict[int, dict[Any, Any]] = {}
+    pending_values = deque(roots)
+    while pending_values and len(namespaces) < _MAX_OBJECT_COUNT:
+        value = pending_values.popleft()
+        if type(value) in NAMESPACE_TYPES and len(value) <= _MAX_NAMESPACE_KEY_COUNT and id(value) not in namespaces:
+            namespaces[id(value)] = value
+            pending_values += value.values()
+    return list(namespaces.values())
+
+
 def _unwrap_functions(value: object) -> Iterator[FunctionType]:
     """Yield the script's function below its decorators, such as `torch.no_grad` and `staticmethod`."""
     while issubclass(type(value), FunctionType | staticmethod | classmethod):
@@ -127,6 +155,8 @@ def _is_script_object(value: object) -> bool:
     """Only the class is inspected, because a proxy runs code for any attribute."""
     if _is_framework_class(type(value)) and type(value).__name__ not in ("Namespace", "SimpleNamespace"):
         return False
+    if issubclass(type(value), torch.nn.Module):
+        return not _METRIC_CLASS_NAMES.isdisjoint(get_class_names(value))
     return type(value).__dictoffset__ != 0 and _EXCLUDED_CLASS_NAMES.isdisjoint(get_class_names(value))
 
 
@@ -138,5 +168,9 @@ def _has_resource(value: object, depth: int) -> bool:
 
 def _list_members(value: Any) -> list[Any]:
     if issubclass(type(value), dict | list | tuple):
-        return [] if len(value) > _MAX_ITEM_COUNT else list(value.values() if isinstance(value, dict) else value)
-    return list(vars(value).values()) if _is_script_object(value) else []
+        members = () if len(value) > _MAX_ITEM_COUNT else value.values() if isinstance(value, dict) else value
+    elif not _is_script_object(value):
+        return []
+    else:
+        members = value.children() if isinstance(value, torch.nn.Module) else vars(value).values()
+    return [item for item in list(members) if type(item) not in _SCALAR_TYPES]

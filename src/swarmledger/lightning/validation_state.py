@@ -3,6 +3,7 @@
 The Trainer's next validation would otherwise include those outputs, some of which are of the local weights.
 """
 
+import itertools
 import operator
 import zlib
 from collections import deque
@@ -16,17 +17,29 @@ from typing import Any
 import numpy as np
 import torch
 
-from swarmledger.lightning.reachable_state import Variable, find_data_objects, find_variables
+from swarmledger.lightning.reachable_state import (
+    NAMESPACE_TYPES,
+    Variable,
+    find_data_objects,
+    find_namespaces,
+    find_variables,
+)
 from swarmledger.torch.overrides import override_attribute
 from swarmledger.torch.state import are_identical, is_dense_tensor
+from swarmledger.torch.termination import wrap_signal_handlers
 
-_AttributeName = tuple[int, str]
-"""The index of an owner, because the hash of a TorchMetrics object follows its state, and a name in it."""
+_AttributeName = tuple[int, Any]
+"""The index of an owner, because the hash of a TorchMetrics object follows its state, and a name or key in it."""
 _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _CONTAINER_TYPES = (list, deque, set, dict)
 # Enough for a dictionary of lists per data loader.
 _MAX_DEPTH = 3
 _MAX_CHILD_COUNT = 1024
+# Each step reads them twice. A variable or object outside the module may hold a whole data set.
+_MAX_EXTERNAL_ITEM_COUNT = 4096
+# A step may add an item per sample to a dictionary. `_FURTHER_KEYS` stands for the items that are not read.
+_MAX_READ_KEY_COUNT = 128
+_FURTHER_KEYS = object()
 # Enough for a confusion matrix of 1,024 classes.
 _MAX_ELEMENT_COUNT = 1024**2
 _MAX_CONTAINER_ELEMENT_COUNT = 4 * _MAX_ELEMENT_COUNT
@@ -64,65 +77,115 @@ class _Snapshot:
                 (value.update if isinstance(value, set) else value.extend)(content)
 
 
+class _State:
+    """The attributes that a step can reach, with their values at the construction."""
+
+    def __init__(self, module: torch.nn.Module) -> None:
+        owners: list[Any] = list(module.modules())
+        owners += find_namespaces(list(_get_attributes(owners).values()))
+        module_owner_count = len(owners)
+        owners += find_variables(module)
+        owners += find_data_objects(list(_get_attributes(owners).values()))
+        owners += find_namespaces(list(_get_attributes(owners[module_owner_count:]).values()))
+        self._owners = list({id(owner): owner for owner in owners}.values())
+        self._namespace_ids = {id(owner) for owner in owners if type(owner) in NAMESPACE_TYPES}
+        attributes = _get_attributes(self._owners)
+        self._depths = {
+            name: 0 if name[0] < module_owner_count else _count_omitted_levels(value)
+            for name, value in attributes.items()
+        }
+        self._values, self._buffers = attributes, _get_buffers(self._owners)
+        self._snapshots = {
+            name: _Snapshot(value, self._depths[name])
+            for name, value in attributes.items()
+            if id(value) not in self._namespace_ids
+        }
+
+    @contextmanager
+    def record_changes(self, changed_names: set[_AttributeName]) -> Iterator[None]:
+        """An attribute that has changed once is not read again, because it may grow with each batch."""
+        old_versions = self._describe_versions(changed_names)
+        try:
+            yield
+        finally:
+            versions = self._describe_versions(changed_names)
+            changed_names.update(key for key in old_versions | versions if old_versions.get(key) != versions.get(key))
+
+    def restore_attribute(self, key: _AttributeName) -> None:
+        owner, name = self._owners[key[0]], key[1]
+        if key in self._snapshots:
+            self._snapshots[key].restore_content()
+        if name is _FURTHER_KEYS:
+            for new_key in [item for item in owner if (key[0], item) not in self._values]:
+                del owner[new_key]
+        elif key in self._values:
+            _write_attribute(owner, name, self._values[key])
+        elif key in self._buffers:
+            owner._buffers[name] = self._buffers[key]
+        else:
+            _delete_attribute(owner, name)
+
+    def _describe_versions(self, omitted_names: set[_AttributeName]) -> dict[_AttributeName, object]:
+        # A persistent buffer that changes its shape is a cache too, and must keep matching its key.
+        buffers = _get_buffers(self._owners)
+        versions: dict[_AttributeName, object] = {name: getattr(item, "shape", None) for name, item in buffers.items()}
+        for name, value in _get_attributes(self._owners).items():
+            if id(value) in self._namespace_ids:
+                versions[name] = id(value)
+            elif name not in omitted_names:
+                versions[name] = _describe_version(value, self._depths.get(name, 0))
+        return versions
+
+
 @contextmanager
 def restore_validation_state(module: Any) -> Iterator[None]:
     """Restore each attribute that the block's calls of `validation_step` change, so that a cache still fits its key.
 
-    Other attributes keep what the block writes, such as a history of scores. The guard covers the `state_dict`.
+    Other attributes keep what the block writes, such as a history of scores, and so do those that a signal handler
+    changes during a step. The guard covers the `state_dict`.
     """
-    validation_step = module.validation_step
-    owners: list[Any] = [*module.modules(), *find_variables(module)]
-    owners += find_data_objects(list(_get_attributes(owners).values()))
-    snapshots = {name: _Snapshot(value) for name, value in _get_attributes(owners).items()}
-    buffers = _get_buffers(owners)
+    validation_step, state = module.validation_step, _State(module)
     changed_names: set[_AttributeName] = set()
-
-    def describe_versions() -> dict[_AttributeName, object]:
-        """An attribute that has changed once is not read again, because it may grow with each batch."""
-        attributes = _get_attributes(owners)
-        versions = {name: _describe_version(attributes[name]) for name in attributes.keys() - changed_names}
-        # A persistent buffer that changes its shape is a cache too, and must keep matching its key.
-        return {name: getattr(value, "shape", None) for name, value in _get_buffers(owners).items()} | versions
+    signaled_names: set[_AttributeName] = set()
 
     @wraps(validation_step)
     def watch_step(instance: Any, *arguments: Any, **options: Any) -> Any:
         if instance is not module:
             # A copy of the module has copied this method.
             return type(instance).validation_step(instance, *arguments, **options)
-        old_versions = describe_versions()
-        try:
+        # A deferred handler could not end the step, as a timeout's does.
+        with wrap_signal_handlers(lambda: state.record_changes(signaled_names)), state.record_changes(changed_names):
             return validation_step(*arguments, **options)
-        finally:
-            versions = describe_versions()
-            changed_names.update(key for key in old_versions | versions if old_versions.get(key) != versions.get(key))
 
     try:
         # Another class would make `torch.compile` recompile the module.
         with override_attribute(module, "validation_step", MethodType(watch_step, module)):
             yield
     finally:
-        for index, name in changed_names:
-            if (index, name) in snapshots or (index, name) not in buffers:
-                _restore_attribute(owners[index], name, snapshots.get((index, name)))
-            else:
-                owners[index]._buffers[name] = buffers[index, name]
+        for name in changed_names - signaled_names:
+            state.restore_attribute(name)
 
 
-def _restore_attribute(owner: Any, name: str, snapshot: _Snapshot | None) -> None:
-    if snapshot is not None:
-        snapshot.restore_content()
+def _write_attribute(owner: Any, name: Any, value: Any) -> None:
     if isinstance(owner, Variable):
-        if snapshot is not None:
-            owner.write_value(snapshot.value)
-        elif owner.read_values():
-            owner.delete_value()
-        return
-    attributes = owner._buffers if (0, name) in _get_buffers([owner]) else vars(owner)
-    if snapshot is not None:
-        attributes[name] = snapshot.value
-    elif name in attributes:
-        del attributes[name]
-        vars(owner).get("_non_persistent_buffers_set", set()).discard(name)
+        owner.write_value(value)
+    else:
+        _get_storage(owner, name)[name] = value
+
+
+def _delete_attribute(owner: Any, name: Any) -> None:
+    if not isinstance(owner, Variable):
+        _get_storage(owner, name).pop(name, None)
+    elif owner.read_values():
+        owner.delete_value()
+    if isinstance(owner, torch.nn.Module):
+        owner._non_persistent_buffers_set.discard(name)
+
+
+def _get_storage(owner: Any, name: Any) -> Any:
+    if type(owner) in NAMESPACE_TYPES:
+        return owner
+    return owner._buffers if (0, name) in _get_buffers([owner]) else vars(owner)
 
 
 def _get_buffers(owners: list[Any]) -> dict[_AttributeName, Any]:
@@ -133,12 +196,18 @@ def _get_buffers(owners: list[Any]) -> dict[_AttributeName, Any]:
 def _get_attributes(owners: list[Any]) -> dict[_AttributeName, Any]:
     """Return the attributes and buffers of `owners` that are not in the `state_dict`."""
     attributes: dict[_AttributeName, Any] = {}
+    values: dict[Any, Any]
     for index, owner in enumerate(owners):
         if isinstance(owner, torch.nn.Module):
             values = {name: value for name, value in vars(owner).items() if name not in _MODULE_ATTRIBUTES}
             values |= {name: owner._buffers.get(name) for name in owner._non_persistent_buffers_set}
+        elif isinstance(owner, Variable):
+            values = owner.read_values()
+        elif type(owner) in NAMESPACE_TYPES:
+            values = dict(itertools.islice(owner.items(), _MAX_READ_KEY_COUNT))
+            values |= {_FURTHER_KEYS: len(owner)} if len(owner) > len(values) else {}
         else:
-            values = owner.read_values() if isinstance(owner, Variable) else vars(owner)
+            values = dict(vars(owner))
         attributes |= {(index, name): value for name, value in values.items()}
     return attributes
 
@@ -167,6 +236,19 @@ def _list_children(value: Any, depth: int) -> list[Any]:
         return []
     children = list(value.values() if isinstance(value, dict) else value)
     return children if sum(map(_count_accumulator_elements, children)) <= _MAX_CONTAINER_ELEMENT_COUNT else []
+
+
+def _count_omitted_levels(value: Any) -> int:
+    """Return the depth at which to start reading `value`, so that the levels that are read have few items."""
+    items, item_count = [value], 0
+    for depth in range(_MAX_DEPTH):
+        children: list[Any] = []
+        for item in items:
+            children += _list_children(item, depth)
+            if item_count + len(children) > _MAX_EXTERNAL_ITEM_COUNT:
+                return _MAX_DEPTH - depth
+        items, item_count = children, item_count + len(children)
+    return 0
 
 
 def _count_accumulator_elements(value: Any) -> int:

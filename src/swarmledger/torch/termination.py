@@ -8,7 +8,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import partial
 from types import FrameType
 from typing import Any, TypeVar
@@ -35,6 +35,26 @@ def defer_signals() -> Iterator[None]:
             if callable(handler):
                 restorations.callback(signal.signal, number, handler)
                 signal.signal(number, partial(calls.callback, handler))
+        yield
+
+
+@contextmanager
+def wrap_signal_handlers(create_context: Callable[[], AbstractContextManager[object]]) -> Iterator[None]:
+    """During the block, run each signal handler inside `create_context()`. A handler that the block sets stays."""
+
+    def run_handler(handler: Callable[..., object], *arguments: object) -> None:
+        with create_context():
+            handler(*arguments)
+
+    def restore_handler(number: int, wrapper: object, handler: Any) -> None:
+        if signal.getsignal(number) is wrapper:
+            signal.signal(number, handler)
+
+    with ExitStack() as restorations:
+        for number in _SIGNAL_NUMBERS if _is_main_thread() else ():
+            if callable(handler := signal.getsignal(number)):
+                restorations.callback(restore_handler, number, wrapper := partial(run_handler, handler), handler)
+                signal.signal(number, wrapper)
         yield
 
 
