@@ -1112,6 +1112,19 @@ def test_best_checkpoint_is_not_of_the_predecessor(
     assert (saver.best_model_score.item(), revert_rounds) == (4 * round_number + 8, expected_revert_rounds)
 
 
+def test_successor_drops_no_later_round_with_its_initial_model(peer, create_trainer, tmp_path):
+    create_trainer().fit(CounterModule(), LOADER)
+    peer.commit()
+    (trainer := create_trainer()).fit(CounterModule(), LOADER)
+    trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+    assert torch.load(path)["callbacks"]["SwarmCallback"]["round"] == 5
+    peer.become_successor(4, max_rounds=2)
+    revert_rounds = []
+    trainer = create_trainer(options={"on_revert": lambda module, number: revert_rounds.append(number)})
+    trainer.fit(CounterModule(), LOADER, ckpt_path=path)
+    assert (len(peer.models), revert_rounds) == (3, [])
+
+
 def test_outputs_that_validation_step_collects_omit_the_calls_of_evaluate_model(create_trainer):
     class Module(CounterModule):
         def __init__(self):

@@ -12,21 +12,27 @@ from torch.distributed.checkpoint import state_dict as states  # noqa: E402
 
 from tests.client.fake_peer import hash_bytes  # noqa: E402
 from tests.client.test_local_reverts import commit_revert  # noqa: E402
+from tests.client.test_open_module_bugs import REQUIRES_FSDP2, run_ranks  # noqa: E402
 from tests.client.test_open_trainer_bugs import peer, start_trainer  # noqa: E402, F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is ")
 
 
-@pytest.fixture(params=["plain", "distributed", "flattened"])
+@pytest.fixture(params=["plain", "distributed", "flattened", "full"])
 def save_checkpoint(request, tmp_path_factory):
     """Return a function that saves a checkpoint, and returns the function that loads it."""
-    options = states.StateDictOptions(flatten_optimizer_state_dict=request.param == "flattened")
+    options = states.StateDictOptions(
+        full_state_dict=request.param == "full", flatten_optimizer_state_dict=request.param == "flattened"
+    )
 
     def save(model, optimizer):
         path = tmp_path_factory.mktemp("checkpoint") / "optimizer"
         if request.param == "plain":
             torch.save(optimizer.state_dict(), path)
             return lambda _, optimizer: optimizer.load_state_dict(torch.load(path, weights_only=True))
+        if request.param == "full":
+            torch.save(states.get_optimizer_state_dict(model, optimizer, options=options), path)
+            return lambda *arguments: states.set_optimizer_state_dict(*arguments, torch.load(path), options=options)
 
         def load(model, optimizer):
             state = {"optimizer": states.get_optimizer_state_dict(model, optimizer, options=options)}
@@ -83,6 +89,40 @@ def test_successor_resets_only_a_checkpoint_of_a_dropped_round(
     peer.become_successor(last_kept_round, max_rounds=2)
     peer.site_directory.joinpath(f"local-tensors-{hash_bytes(peer.models[0])[:16]}-site-a.reset").touch()
     assert resume_trainer(peer, load_checkpoint, is_loaded_late) == (last_kept_round == 3)
+
+
+def test_successor_keeps_a_checkpoint_of_a_later_round_with_the_same_model(peer, save_checkpoint):  # noqa: F811
+    """An entry without updates, such as the finish of a paused study, repeats the model."""
+    model, optimizer, callback, train_step = start_trainer(peer)
+    train_step()
+    callback.close()
+    load_checkpoint = save_checkpoint(model, optimizer)
+    peer.commit()
+    model, optimizer, callback, _ = start_trainer(peer, load_checkpoint)
+    callback.close()
+    load_checkpoint = save_checkpoint(model, optimizer)
+    peer.become_successor(1, max_rounds=2)
+    peer.site_directory.joinpath(f"local-tensors-{hash_bytes(peer.models[0])[:16]}-site-a.reset").touch()
+    assert resume_trainer(peer, load_checkpoint, False)
+
+
+@pytest.mark.slow
+@REQUIRES_FSDP2
+def test_full_checkpoint_that_rank_0_broadcasts_gives_all_ranks_its_keys(tmp_path):
+    script = """
+from torch.distributed.checkpoint import state_dict as states
+
+optimizer = torch.optim.Adam(network.parameters())
+optimizer.param_groups[0].update(swarmledger_is_reduced=True, initial_lr=0.5)
+options = states.StateDictOptions(full_state_dict=True, broadcast_from_rank0=True)
+checkpoint = states.get_optimizer_state_dict(network, optimizer, options=options)
+optimizer = torch.optim.Adam(network.parameters())
+optimizer.param_groups[0]["swarmledger_revert_round"] = 3
+states.set_optimizer_state_dict(network, optimizer, {} if rank else checkpoint, options=options)
+print({key: value for key, value in sorted(optimizer.param_groups[0].items()) if key.startswith(("swarm", "initial"))})
+"""
+    result = run_ranks(tmp_path, script)
+    assert result.stdout.endswith("{'initial_lr': 0.5, 'swarmledger_is_reduced': True}\n"), result.stderr
 
 
 @pytest.mark.parametrize("is_closed", [True, False])

@@ -194,6 +194,22 @@ def test_best_model_is_not_of_a_round_that_a_successor_has_dropped(peer, run_tra
     assert (trainer.model.weight.item(), trainer.state.best_metric) == (12, -12)
 
 
+def test_successor_drops_no_later_round_with_its_initial_model(peer, run_trainer):
+    def commit_and_finish(commit=peer.commit):
+        with peer.changed:
+            commit()
+            commit()
+            peer.state = "finished"
+
+    peer.commit = commit_and_finish
+    run_trainer(**BEST_MODEL)
+    del peer.commit
+    peer.become_successor(1, max_rounds=2)
+    revert_rounds = []
+    run_trainer({"on_revert": lambda module, number: revert_rounds.append(number)}, resume=True, **BEST_MODEL)
+    assert (list_committed_weights(peer), revert_rounds) == ([4, 8, 12], [])
+
+
 def test_finite_stream_is_repeated(peer, tmp_path):
     class Stream(torch.utils.data.IterableDataset):
         def __iter__(self):

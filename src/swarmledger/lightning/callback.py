@@ -76,6 +76,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         self._has_stepped_in_epoch = False
         self._resumed_round: int | None = None
         self._resumed_study_id: str | None = None
+        self._resumed_model_hash: str | None = None
         self._checkpoints = Checkpoints()
         self._handles_requeue = False
         self._connected_objects: list[object] = []
@@ -89,10 +90,12 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         """A resumed Trainer must know which of its checkpoints a revert has undone."""
         if self.swarm is None:
             return {}
-        return {"round": self.swarm.model_round, "study_id": self.swarm.study_id} | self._checkpoints.get_state()
+        state = {"round": self.swarm.model_round, "study_id": self.swarm.study_id, "model_hash": self.swarm.model_hash}
+        return state | self._checkpoints.get_state()
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         self._resumed_round, self._resumed_study_id = state_dict["round"], state_dict.get("study_id")
+        self._resumed_model_hash = state_dict.get("model_hash")
         self._checkpoints.load_state(state_dict)
 
     def modify_model(self) -> AbstractContextManager[None]:
@@ -149,6 +152,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
             adapter.call_once_per_model(swarm, callback, "_run_early_stopping_check")
         swarm.framework.resumed_round, self._resumed_round = self._resumed_round, None
         swarm.framework.resumed_study_id, self._resumed_study_id = self._resumed_study_id, None
+        swarm.framework.resumed_model_hash, self._resumed_model_hash = self._resumed_model_hash, None
         swarm.framework.mark_foreign_checkpoints = self._checkpoints.mark_foreign_checkpoints
         swarm.framework.handle_revert = partial(self._checkpoints.discard_best_scores, trainer)
         # `on_merged_model` may save a checkpoint during `on_train_begin`.

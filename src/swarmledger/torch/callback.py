@@ -424,7 +424,7 @@ class SwarmCallback:
         self._start_training()
         if study:
             self._follow_history(plan, study)
-        self._optimizers.record_model_round(plan.model_round)
+        self._optimizers.record_model_round(plan.model_round, plan.model_hash)
         with self._replica.hold_committed_state():
             self._pacer.load_seconds = (load_time := time.monotonic()) - start_time
             self.base_model_metrics = self._hooks.compute_metrics()
@@ -471,7 +471,9 @@ class SwarmCallback:
         framework, self.study_id = self.framework, study["study_id"]
         reverted_ranges, is_undone = [range(*rounds) for rounds in study["reverted_ranges"]], plan.follows_revert
         if framework.resumed_study_id is not None and framework.resumed_study_id != self.study_id:
-            is_undone |= is_dropped_round(study, framework.resumed_study_id, framework.resumed_round or 0)
+            is_undone |= is_dropped_round(
+                study, framework.resumed_study_id, framework.resumed_round or 0, framework.resumed_model_hash
+            )
             framework.mark_foreign_checkpoints()
             framework.handle_revert(reverted_ranges)
             framework.resumed_study_id, framework.resumed_round = self.study_id, 0

@@ -30,6 +30,7 @@ def patch_distributed_checkpoints() -> None:
         set_up_planner(planner, state_dict, metadata, *args, **kwargs)
 
     planner_class.set_up_planner = set_up_with_saved_keys
+    _patch_full_states(namespace)
     if (unflatten_state := namespace.get("_unflatten_optim_state_dict")) is None:
         return
 
@@ -44,6 +45,30 @@ def patch_distributed_checkpoints() -> None:
         return unflatten_state(optimizer, state_dict, info)
 
     namespace["_unflatten_optim_state_dict"] = unflatten_with_saved_keys
+
+
+def _patch_full_states(namespace: dict[str, Any]) -> None:
+    """With `full_state_dict`, the saved values are merged into the optimizer's own, and only rank 0 may have them."""
+    load_state, split_state = namespace.get("_load_optim_state_dict"), namespace.get("_split_optim_state_dict")
+    if load_state is None or split_state is None:
+        return
+
+    @functools.wraps(load_state)
+    def load_with_saved_keys(model: Any, optimizers: Any, state_dict: Any, info: Any) -> None:
+        for optimizer in optimizers if info.handle_optim and info.full_state_dict and not info.fsdp_modules else ():
+            groups = (
+                split_state(model, optimizer, state_dict, info)[_GROUPS_NAME] if "state" in (state_dict or ()) else []
+            )
+            message = [[{key: value for key, value in group.items() if key != "params"} for group in groups]]
+            if info.broadcast_from_rank0:
+                torch.distributed.broadcast_object_list(message, src=0)
+            for group, saved_entries in zip(optimizer.param_groups, message[0], strict=False):
+                # The merge flattens tuples, so the group's own values must not keep another structure.
+                _match_keys(group, {})
+                _match_keys(group, saved_entries)
+        load_state(model, optimizers, state_dict, info)
+
+    namespace["_load_optim_state_dict"] = load_with_saved_keys
 
 
 def _request_saved_keys(state_dict: Any, metadata: Any) -> None:

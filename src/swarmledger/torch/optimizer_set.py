@@ -26,7 +26,7 @@ from swarmledger.torch.parameter_groups import REVERT_KEY, ROUND_KEY
 logger = logging.getLogger("swarmledger.torch")
 
 # It outlives a callback, because a script may save its checkpoint after the training.
-_model_rounds = weakref.WeakKeyDictionary[Optimizer, tuple[str, int]]()
+_model_rounds = weakref.WeakKeyDictionary[Optimizer, tuple[str, int, str]]()
 
 
 class OptimizerSet:
@@ -49,7 +49,7 @@ class OptimizerSet:
         self._module, self._script_optimizers, self._proximal_mu = module, optimizers, proximal_mu
         self._proximal_term = self._create_proximal_term({})
         self._load_hooks = ExitStack()
-        self._model_round: tuple[str, int] | None = None
+        self._model_round: tuple[str, int, str] | None = None
 
     def update_optimizers(self) -> list[Optimizer]:
         """Add those that the script has created since, and refuse any that cannot continue from a loaded model."""
@@ -96,9 +96,9 @@ class OptimizerSet:
     def reset_state(self) -> None:
         reset_optimizer_state(self.update_optimizers())
 
-    def record_model_round(self, round_number: int) -> None:
+    def record_model_round(self, round_number: int, model_hash: str) -> None:
         """Call once the state contains no undone round. Each `state_dict` then names this round and the last revert."""
-        self._model_round = self.study["study_id"], round_number
+        self._model_round = self.study["study_id"], round_number, model_hash
         if self.revert_round:
             self.update_optimizers()
         self._mark_optimizers()
@@ -162,10 +162,12 @@ class OptimizerSet:
         return is_undone and _has_trained_state(optimizer)
 
 
-def is_dropped_round(study: Mapping[str, Any], study_id: str, round_number: int) -> bool:
+def is_dropped_round(study: Mapping[str, Any], study_id: str, round_number: int, model_hash: str | None) -> bool:
     """Return whether `study` is a successor whose initial model is not known to contain that round of another study."""
-    predecessor = study["predecessor"]
-    return predecessor is not None and (study_id != predecessor["study_id"] or round_number > predecessor["round"])
+    # An entry without updates, such as the finish of a paused study, repeats the model in a later round.
+    if (predecessor := study["predecessor"]) is None or model_hash == study["initial_model_hash"]:
+        return False
+    return bool(study_id != predecessor["study_id"] or round_number > predecessor["round"])
 
 
 def _add_model_round(optimizer: Optimizer, state_dict: dict[str, Any]) -> None:

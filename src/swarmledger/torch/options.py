@@ -19,6 +19,8 @@ class FrameworkHooks:
     """The round of the checkpoint from which the Trainer has resumed."""
     resumed_study_id: str | None = None
     """The study of that checkpoint. Those of 0.5.0 and earlier have none."""
+    resumed_model_hash: str | None = None
+    """The model hash of that round. Checkpoints of 0.5.0 and earlier have none."""
     mark_foreign_checkpoints: Callable[[], None] = lambda: None
     """Precedes `handle_revert` if that is another study, whose checkpoints must then count as undone."""
     handle_revert: Callable[[list[range]], None] = lambda reverted_ranges: None

@@ -9,7 +9,7 @@ logger = logging.getLogger("swarmledger.torch")
 KEY_PREFIX = "swarmledger_"
 # The last revert that an optimizer's state follows.
 REVERT_KEY = "swarmledger_revert_round"
-# The study ID and the round of the last loaded model. Only `state_dict` adds it, because a compiled step would be
+# The study ID, round and hash of the last loaded model. Only `state_dict` adds it, because a compiled step would be
 # compiled again for each new value.
 ROUND_KEY = "swarmledger_model_round"
 # The position, rate and index with which a parameter group was added. As a key of the group, it is in each checkpoint.

@@ -156,6 +156,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         adapter, swarm = self._adapter, self.swarm
         record = trainer.state.stateful_callbacks.setdefault(_STATE_KEY, {"round": None, "evaluated_rounds": {}})
         swarm.framework.resumed_round, swarm.framework.resumed_study_id = record["round"], record.get("study_id")
+        swarm.framework.resumed_model_hash = record.get("model_hash")
         swarm.framework.mark_foreign_checkpoints = partial(_mark_foreign_checkpoints, trainer.state)
         swarm.framework.handle_revert = lambda reverted_ranges: _discard_best_score(trainer, reverted_ranges)
         swarm.framework.create_evaluation_scope = partial(hide_evaluation, trainer, self._metric_callbacks)
@@ -217,7 +218,9 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         return self.swarm.model_hash if _get_metric_name(args) in metrics else None
 
     def _record_round(self, state: Any) -> None:
-        state.stateful_callbacks[_STATE_KEY].update(round=self.swarm.model_round, study_id=self.swarm.study_id)
+        state.stateful_callbacks[_STATE_KEY].update(
+            round=self.swarm.model_round, study_id=self.swarm.study_id, model_hash=self.swarm.model_hash
+        )
 
     @contextmanager
     def _end_training_first(self) -> Iterator[None]:
