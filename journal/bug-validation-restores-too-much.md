@@ -10,5 +10,5 @@
 - **Rejected:** deferring the handlers until the step's end. A timeout's `SIGALRM` could no longer end the step, and a pool that the step forks would ignore `SIGTERM`.
 - **Siblings:** outputs in a class attribute, or in a TorchMetrics object that is no submodule, still entered the next validation: it counted 16 batches instead of 4. Both are restored now.
 - **Open:** what another thread writes during the step to a variable or an object without a lock counts as the step's change.
-- **Cost:** the evaluation above takes 0.06 s.
-- **Tests:** the last six functions of `tests/client/test_validation_state.py`
+- **Cost:** the evaluation with the 1,000 records takes 0.04 s. One without such data takes 6 ms instead of 2.
+- **Tests:** the last seven functions of `tests/client/test_validation_state.py`

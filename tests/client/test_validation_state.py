@@ -5,6 +5,7 @@ import contextlib
 import functools
 import io
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import numpy as np
@@ -272,3 +273,11 @@ def test_dictionary_that_grows_with_each_step_is_restored_without_reading_all_it
             module.validation_step(lambda module, item=(index, value): module.predictions.update([item]))
         module.predictions["history"].append(1)
     assert module.predictions == {"history": [1]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a comparison does not show which thread has written")
+def test_flag_that_another_thread_sets_during_a_step_stays():
+    module = Module(job=(job := SimpleNamespace(is_preempted=False)))
+    with ThreadPoolExecutor() as executor:
+        run_evaluation(module, lambda _: executor.submit(setattr, job, "is_preempted", True).result())
+    assert job.is_preempted
