@@ -97,6 +97,7 @@ The check of requests and a fixed table for format 5 need no new format, and sho
 | A site refuses an update whose vector has a changing mask value of 1e20. | A vector gets two steps: one for the elements above 2^24 in the base model, and one for the others. Every member can derive that partition. |
 | Only the leader applies the rule for shrunk tensors. | A header gets `shrunk_tensors`, and voters require the result. |
 | An update at hundreds of median distances is merged at full weight ([the attempt](bug-distant-update-is-merged.md)). | A setting `max_influence` scales an update down to that multiple of the median `matrix_distance`. The limit grows with the site's sample count above the median one. A secure site must encode again, as after a new scale. |
+| Trainers of 0.5.0 and later ones give a plateau scheduler different scores ([the cause](bug-missed-round-collapses-the-learning-rate.md)). | The format selects the pooled score. |
 | A sum shows an embedding row that one site changes. | Optional, because most rare rows would stop training: the sites first sum only their row flags, and then send 0 for rows with fewer than *k* sites. That takes a second masked sum in each round. |
 
 No format hides booleans or sign updates in one upload ([why](bug-open-limits-of-sums.md)).
