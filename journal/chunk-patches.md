@@ -9,7 +9,7 @@ A quantized chunk of the mean depends on every update. If a site fails before it
 | Option | Time that a fault adds in J | Verdict |
 |---|---|---|
 | Repeat the gather | 23 to 28 s, measured | The previous design |
-| Owners upload first, so that they are vulnerable for 10 s instead of 33 | 12 s at worst for an owner, and still 30 s for a medium site; computed | Not built. The merged chunks would start 10 s later in every round. |
+| Owners upload first, so that they are vulnerable for 10 s instead of 33 | 12 s at worst for an owner, and still 30 s for a medium site; computed | Not built. The merged chunks would start 10 s later in every round. [A weighted variant](fault-cost.md) was built later, and rejected. |
 | Keep the failed update in the chunks that already have it | Only the detection | Not built. The model would no longer merge exactly the listed updates. |
 | Send the removed update's share as a second, narrower difference | About 8 s, computed | Not built. The committed bytes would depend on when the fault happened. |
 | Send each new chunk as a patch of the old one | [Measured](where-the-time-goes.md) | Chosen. It changes the transport alone. |

@@ -50,7 +50,7 @@ Cells with three numbers are the seconds at which half, 90% and all of the sites
 
 **The target of 5 s for a fault is not met.** Against this run's first round, the faults added 17.5 and 1.5 s. But that round was itself slow, and against the 10.8 s of the earlier steady round they added 30 and 14 s. Three rounds on these machines cannot separate a fault's cost from the spread.
 
-What stands in the way is unchanged: 3 s to detect a pause, 3.8 s for the slow links' second upload, and a second merge, decoding and hash of nearly the whole model. Each later move of chunks repeats that upload. **No change to the fault handling was tried.** `benchmarks.simulated_links` runs only `lossless`, which has no patches, and charges no time for cores or disks, so it shows none of the parts that dominated here.
+What stands in the way is unchanged: 3 s to detect a pause, 3.8 s for the slow links' second upload, and a second merge, decoding and hash of nearly the whole model. Each later move of chunks repeats that upload. `benchmarks.simulated_links` gives all sites the same update, so its patches are too small, and it charges no time for cores or disks. [A later entry](fault-cost.md) has the roofline and two attempts.
 
 ## 16 sites with 4 billion bfloat16 parameters
 

@@ -101,5 +101,5 @@ Here the links are idle, and the fast sites wait for 80% of the time. In the sec
 - **Without a fault, the owners' uplinks.** They carry 4 M each at 110 MB/s, which takes 41 of the 44 s. A deeper queue did not raise that rate, and the missing 12% are unexplained.
 - **Serving a majority first** would commit after about 37 s whole, but 24 medium sites would then finish at 52 to 58 s instead of 44. The mean adoption would not improve, so it was not built.
 - **Shares for the medium sites** would allow 37 s instead of 40 at these rates. They need weights of a 15th, where the ledger has quarters. Not built.
-- **A kill adds 7 to 10 s and a pause 14, where the target is 5.** A pause takes 3 s to detect. The heirs need the failed owner's share from the slow sites again, which takes 3.8 s, and the patched part is decoded and hashed again in up to 8 s; these two overlap. The remaining owners then carry a 23rd more.
+- **A kill adds 7 to 10 s and a pause 14, where the target is 5.** A pause takes 3 s to detect. The heirs need the failed owner's share from the slow sites again, which takes 3.8 s, and the patched part is decoded and hashed again in up to 8 s; these two overlap. The remaining owners then carry a 23rd more. [A later roofline](fault-cost.md#the-roofline-for-j) finds the patches' bytes to be the largest part.
 - **Several slow machines at once.** Moving an owner's chunks costs the slowest link up to 3.8 s, so the chunks of more than two cannot move profitably.
