@@ -52,7 +52,7 @@ A larger model shows the processor's part. Four sites had 600 MB, links of 1,000
 
 A failed owner whose upload and input backups have arrived keeps its update, and nothing is gathered twice. But owners pull all sites at the same rate, so a fast site's upload lasts as long as a medium one's. `experiments/owner-uploads-first.patch` gives the other owners' updates four times the requests, by stride scheduling. It changes no message, and has simulator tests.
 
-The two versions alternated round by round. At 2.1 s the fault comes near the end of the shorter upload, which is the new worst moment.
+Four clusters shared the cores, with their deadlines 10.5 s apart, so the two versions alternated round by round. At 2.1 s the fault comes near the end of the shorter upload, which is the new worst moment.
 
 | Commit in seconds; * means that the victim's update was merged | 35315404 | With the patch |
 |---|---|---|
@@ -67,7 +67,7 @@ The two versions alternated round by round. At 2.1 s the fault comes near the en
 | The median medium site's upload ends, first rounds | 3.2 to 4.0 | 4.7 to 5.6 |
 | How long a medium site submits before the last one, later rounds of five runs | 1.6 to 2.9 | 2.7 to 3.6 |
 
-**It is not adopted.** It saves about 1 s if an owner fails late in its upload, and costs about as much in every round. The owners' downlinks are full, so the medium sites' uploads slow down. Those sites measure that, and stop training about 1.2 s earlier. At J's scale, that would take about 8 s from 40 sites in each round.
+**It is not adopted.** It saves about 1 s if an owner fails late in its upload, and costs the medium sites about as much training time in every round. The owners' downlinks are full, so the medium sites' uploads slow down. Those sites measure that, and stop training about 1.2 s earlier. At J's scale, that would take about 8 s from 40 sites in each round.
 
 - In the simulator, the worst of five fault times fell from 5.4 to 3.9 s after the deadline for a kill, and from 5.8 to 5.0 s for a pause. The round without a fault rose from 1.25 to 1.48 s.
 - A weight of 16 ended the owners' uploads only 0.2 s earlier than one of 4.
@@ -88,7 +88,7 @@ Most of a patch is the lost update's own information. The gain is 0.3 s for J's 
 
 ## The roofline for J
 
-These figures are computed. A fault comes 28 s after the victim's submission, when about 60% of the model is gathered. With patches of 0.32, every member receives 0.19 M more.
+These figures are computed. A fault comes 28 s after the victim's submission, when an estimated 60% of the model is gathered. With patches of 0.32, every member receives 0.19 M more.
 
 | Resource | Added work | Seconds |
 |---|---|--:|
@@ -99,10 +99,10 @@ These figures are computed. A fault comes 28 s after the victim's submission, wh
 | An owner's downlink | 0.19 M, and 0.11 M of inherited inputs | 2.7 |
 | A member's cores | 5 CPU seconds, of which the SHA-256 is sequential | 1.5 |
 
-The last five overlap, and follow the detection. **So a kill adds at least 6.1 s, and a pause 8.5 s.** The measured 7 to 10 s and 14 s are 1.15 to 1.65 times that. For a victim with the median sample count, the limits are 4.4 and 6.8 s. The owners' second merge is not counted, because it was not measured at J's size on healthy machines.
+The last five overlap, and follow the detection. **So a kill adds at least 6.1 s, and a pause 8.5 s.** The measured 7 to 10 s and 14 s are 1.15 to 1.65 times that. For a victim with the median sample count, the limits are 4.3 and 6.7 s. The owners' second merge is not counted, because it was not measured at J's size on healthy machines.
 
 ## What stands in the way
 
-- **The model is the mean of exactly the listed updates.** A lost update changes every gathered chunk, and the patches are within 7% of the prototype's entropy. Keeping the update in the chunks that have it would remove the second gather, but changes what an entry means, and so needs a new ledger format.
+- **The model is the mean of exactly the listed updates.** A lost update changes every gathered chunk, and the patches of J's victim are within 7% of the prototype's entropy. Keeping the update in the chunks that have it would remove the second gather, but changes what an entry means, and so needs a new ledger format.
 - **The owners' links are full in both directions.** Ending their uploads sooner takes the time from the other sites in every round.
-- **A pause takes 3 s to detect.** [A shorter silence](failure-detector.md) would take busy connections for failures. With the slow links' 3.8 s, that alone exceeds the target.
+- **A pause takes 3 s to detect.** [A shorter silence](failure-detector.md) would take busy connections for failures. That leaves 2 s of the target for patches that need 5.
