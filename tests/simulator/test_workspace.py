@@ -1,10 +1,29 @@
 """The buffers that a peer prepares while its site trains."""
 
 import asyncio
+import gc
+import weakref
 
+from simulator.disk import SimulatedDisk
+from swarmledger.archive import maintenance
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.round.workspace import Workspace
+from swarmledger.storage.models import ModelFiles
+from swarmledger.storage.reserve import RESERVE_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
+
+PARAMETER_COUNT = 150_000
+
+
+def limit_disks(study, model_count):
+    for site in study.sites:
+        site.disk.capacity_bytes = RESERVE_BYTES + len(site.disk.database) + model_count * 4 * PARAMETER_COUNT
+
+
+def run_int8_scenario(scenario, monkeypatch):
+    """The margin exceeds this model."""
+    monkeypatch.setattr(maintenance, "FREE_SPACE_MARGIN_BYTES", 0)
+    assert_scenario_passes(scenario, 3, parameter_count=PARAMETER_COUNT, compression="int8", retention={"keep_last": 1})
 
 
 def test_owner_prepares_for_its_inputs_although_the_leader_has_not_seen_its_base_model(monkeypatch):
@@ -29,3 +48,49 @@ def test_owner_prepares_for_its_inputs_although_the_leader_has_not_seen_its_base
     monkeypatch.setattr(ModelStore, "_verify_file", verify_with_delay)
     monkeypatch.setattr(Workspace, "prepare_round", record_sizes)
     assert_scenario_passes(run_scenario, 3, parameter_count=12_000, round_interval_seconds=20.0)
+
+
+def test_full_disk_frees_the_differences_of_closed_rounds(monkeypatch):
+    """As on a real disk, an unlinked difference keeps its space, a third of a model, while it is open."""
+    install_difference, get_used_bytes = ModelFiles.install_difference, SimulatedDisk.get_used_bytes
+    difference_files = weakref.WeakSet()
+
+    def install_and_record(files, writer, model_hash):
+        install_difference(files, writer, model_hash)
+        difference_files.add(writer.file)
+
+    def count_all_bytes(disk):
+        linked_ids = set(map(id, disk.files.values()))
+        unlinked = [file for file in difference_files if file._disk is disk and id(file._inode) not in linked_ids]
+        return get_used_bytes(disk) + sum(file.get_size() for file in unlinked)
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        limit_disks(study, model_count=2.6)
+        for _ in range(6):
+            await wait_for_more_rounds(study, 1)
+            await asyncio.sleep(3)
+            # The simulator's jobs keep their results in reference cycles.
+            gc.collect()
+
+    monkeypatch.setattr(ModelFiles, "install_difference", install_and_record)
+    monkeypatch.setattr(SimulatedDisk, "get_used_bytes", count_all_bytes)
+    run_int8_scenario(run_scenario, monkeypatch)
+
+
+def test_rounds_resume_once_a_full_disk_has_space_for_the_model_but_not_for_its_difference(monkeypatch):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        await asyncio.sleep(1)
+        limit_disks(study, model_count=1.9)
+        for site in study.sites:
+            site.stop_process(loses_power=False)
+            for name in site.disk.list_files("partial"):
+                site.disk.remove_file(f"partial/{name}")
+            study.start_site(site)
+        await asyncio.sleep(30)
+        assert study.checker.state.round == 1
+        limit_disks(study, model_count=2.2)
+        await wait_for_more_rounds(study, 2)
+
+    run_int8_scenario(run_scenario, monkeypatch)

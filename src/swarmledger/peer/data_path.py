@@ -189,6 +189,10 @@ class DataPath:
         self._services.scheduler.close()
         self.shared_link.training_studies.pop(self.bandwidth, None)
 
+    def free_disk_space(self) -> None:
+        """Call it while the disk is full, because otherwise only a later round frees the cached differences."""
+        self._services.workspace.release_closed_differences()
+
     def record_submission(self, round_number: int, update_hash: bytes, seconds: float) -> None:
         self.submit_seconds, self.submitted_hashes[round_number] = seconds, update_hash
         if len(self.submitted_hashes) > tuning.REMEMBERED_ROUND_COUNT:

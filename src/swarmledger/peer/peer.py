@@ -392,6 +392,7 @@ class Peer:
         self.entry_backfill.start_job()
         self.model_handover.start_job()
         if not self.maintenance.can_store_model and self.key in state.members:
+            self.data.free_disk_space()
             self._eviction.start_job()
         if quorum.is_current and self.replica.is_participant(self.key) and self.history.is_complete:
             self.backfill.start_downloads(detector.heartbeat_seconds)

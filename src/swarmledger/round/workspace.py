@@ -69,6 +69,11 @@ class Workspace:
             self._difference_scratch = scratch
         return self._difference_scratch
 
+    def release_closed_differences(self) -> None:
+        """Free the memory and the unlinked files of the closed rounds' merges. Other peers then get the full models."""
+        while self._difference_scratches and self._difference_scratches[0] is not self._difference_scratch:
+            self._difference_scratches.popleft().reuse_buffers()
+
     def get_file_name(self) -> str:
         if self.file_name is None:
             self.file_name = f"merge-{self._runtime.create_token(8).hex()}"
@@ -112,8 +117,7 @@ class Workspace:
                 None,
                 None,
             )
-            while self._difference_scratches:
-                self._difference_scratches.pop().reuse_buffers()
+            self.release_closed_differences()
         if self.file_name is not None and (was_file_used or not has_next_merge):
             self._store.active_partials.remove(self.file_name)
             self.file_name, self.is_file_reserved = None, False

@@ -260,7 +260,11 @@ class ModelFiles:
 
         With a unique `token`, it replaces the others. No name returns, so a late job cannot swap a writer's file.
         """
-        for other_name in self.list_partials() if token else ():
+        partial_names = self.list_partials()
+        # A round can do without the difference, so it must not take the model's space.
+        if model_name not in partial_names:
+            self.open_partial(model_name)
+        for other_name in partial_names if token else ():
             if other_name != model_name == get_owning_partial(other_name):
                 self.remove_partial(other_name)
         name = f"{model_name}.{token or capacity_bytes}"
