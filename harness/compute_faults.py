@@ -127,8 +127,9 @@ class ComputeFaults:
 
         def decode_with_flip(jobs: tuple[DecodingJob, ...], *arguments: Any) -> Any:
             if self._take_fault("decoding"):
-                plan, offset, encoding, data, digest = jobs[0]
-                jobs = (plan, offset, encoding, self._copy_flipped(data), digest), *jobs[1:]
+                plan, offset, encoding, data, digest = jobs[position := self._generator.randrange(len(jobs))]
+                job = plan, offset, encoding, self._copy_flipped(data), digest
+                jobs = *jobs[:position], job, *jobs[position + 1 :]
             return decode_chunks(jobs, *arguments)
 
         mock.patch.object(native.kernels, "decode_chunks", decode_with_flip).start()
@@ -142,10 +143,11 @@ class ComputeFaults:
                 batches = tuple(batch._replace(chunks=(batch.bases[0], *batch.chunks[1:])) for batch in batches)
             if self._take_fault("encoding_kernel"):
                 results = encode_batches(tuple(batch._replace(with_outputs=True) for batch in batches))
-                return [_change_first_output(result, _flip_middle_bit) for result in results]
+                return [_change_output(result, 0, _flip_middle_bit) for result in results]
             results = encode_batches(batches)
             if batches[0].with_outputs and self._take_fault("encoding"):
-                results[0] = _change_first_output(results[0], self._copy_flipped)
+                position = self._generator.randrange(len(batches[0].plans))
+                results[0] = _change_output(results[0], position, self._copy_flipped)
             return results
 
         mock.patch.object(native.kernels, "encode_batches", encode_with_faults).start()
@@ -162,15 +164,19 @@ class ComputeFaults:
                 is_lossless = not batch.parameters.default_flags
                 if self._take_fault("sum_kernel") or (is_lossless and self._take_fault("encoding_kernel")):
                     changed[position] = _scale_sums(batch)
-            if is_checked and self._take_fault("partial_sum"):
-                changed[0] = _scale_sums(changed[0])
             results = merge_batches(tuple(changed))
             if is_checked and changed[-1].inputs is not batches[-1].inputs:
                 results[-1] = results[-1][0], *merge_batches(batches[-1:])[0][1:]
-            if is_checked and results[0][0][0] and self._take_fault("difference"):
-                encoded, decoded, digest, _ = results[0][0][0]
+            chunks = results[0][0]
+            positions = [position for position, chunk in enumerate(chunks) if chunk] if is_checked else []
+            if positions and self._take_fault("partial_sum"):
+                position = self._generator.choice(positions)
+                chunks[position] = merge_batches((_scale_sums(changed[0]),))[0][0][position]
+            if positions and self._take_fault("difference"):
+                position = self._generator.choice(positions)
+                encoded, decoded, digest, _ = chunks[position] or (b"",) * 4
                 encoded = bytes(self._copy_flipped(encoded))
-                results[0][0][0] = encoded, decoded, digest, hash_chunk(encoded)
+                chunks[position] = encoded, decoded, digest, hash_chunk(encoded)
             return results
 
         mock.patch.object(native.kernels, "merge_batches", merge_with_faults).start()
@@ -257,11 +263,12 @@ def _flip_middle_bit(data: Buffer) -> Buffer:
     return copy
 
 
-def _change_first_output(result: Any, change: Callable[[Buffer], Buffer]) -> Any:
-    """The change precedes the digest, which is the start of the figures."""
-    (output, *other_outputs), figures, *checksums = result
-    output = bytes(change(output))
-    return [output, *other_outputs], hash_chunk(output) + figures[DIGEST_SIZE:], *checksums
+def _change_output(result: Any, position: int, change: Callable[[Buffer], Buffer]) -> Any:
+    """The change precedes the digest, which is the start of the output's figures."""
+    outputs, figures, *checksums = result
+    outputs[position] = bytes(change(outputs[position]))
+    offset = position * len(figures) // len(outputs)
+    return outputs, figures[:offset] + hash_chunk(outputs[position]) + figures[offset + DIGEST_SIZE :], *checksums
 
 
 def _change_encodings(results: list[Any], calls: Any) -> None:

@@ -266,11 +266,11 @@ class PlainSubmission(Submission):
         # the choice between them depends on the chunk alone.
         special_indices = chunks.keys() & _find_special_chunks(self._layout)
         arguments = encode_chunks, self._layout.chunk_count - 1, self._store_results
-        if special_indices:
-            self._check.compute_and_store(base, special_indices, *arguments)
         self._check.compute_and_store(
             base, chunks.keys() - special_indices, *arguments, compute_natively=encode_natively
         )
+        if special_indices:
+            self._check.compute_and_store(base, special_indices, *arguments)
         return checksums
 
 
