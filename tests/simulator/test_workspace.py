@@ -94,3 +94,19 @@ def test_rounds_resume_once_a_full_disk_has_space_for_the_model_but_not_for_its_
         await wait_for_more_rounds(study, 2)
 
     run_int8_scenario(run_scenario, monkeypatch)
+
+
+def test_secure_owner_prepares_for_merged_chunks_of_half_the_masked_size(monkeypatch):
+    """That space stays allocated for three rounds."""
+    prepare_round, prepared_sizes = Workspace.prepare_round, []
+
+    def record_sizes(workspace, sizes, capacity_bytes):
+        prepared_sizes.append(sizes.difference_bytes)
+        return prepare_round(workspace, sizes, capacity_bytes)
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        assert PARAMETER_COUNT <= sum(prepared_sizes[:3]) < 1.3 * PARAMETER_COUNT
+
+    monkeypatch.setattr(Workspace, "prepare_round", record_sizes)
+    assert_scenario_passes(run_scenario, 3, parameter_count=PARAMETER_COUNT, secure_aggregation=True)

@@ -302,12 +302,16 @@ class RoundSession:
         encoding = self._aggregation.merged_encoding
         keeps_all_chunks = encoding != "lossless" and not self._difference_capacity
         merged_bytes = estimate_update_size(self._store.files.layout, encoding)
+        if state.settings.secure_aggregation:
+            merged_owned_bytes = merged_bytes * len(assignment.owned_chunks) // self._chunk_count
+        else:
+            merged_owned_bytes = owned_bytes
         backup_count = sum(map(len, assignment.list_input_backups(state.settings).values()))
         backup_bytes = self.update_bytes * backup_count // self._chunk_count
         expected_sizes = BufferSizes(
             update_bytes=0 if self.own_update.was_announced else self.update_bytes,
             input_bytes=owned_bytes * (group_size - 1) + backup_bytes + sum_bytes,
-            difference_bytes=merged_bytes if keeps_all_chunks else owned_bytes + backup_bytes,
+            difference_bytes=merged_bytes if keeps_all_chunks else merged_owned_bytes + backup_bytes,
         )
         sizes = self._aggregation.prepare_round(expected_sizes)
         self._prepare_job.start(self._services.workspace.prepare_round(sizes, self._difference_capacity))
