@@ -1,5 +1,6 @@
 """Standalone studies share no ledger, so a site's peers add up its spending in a local file."""
 
+import json
 import os
 import random
 import shutil
@@ -15,7 +16,7 @@ from swarmledger.ledger.commands.privacy import add_reservation
 from swarmledger.ledger.commands.privacy_records import NoisySteps, PrivacyAccount, ReserveSteps
 from swarmledger.ledger.settings import PrivacyBudget
 from swarmledger.peer import local_privacy_accounts
-from tests.faults.test_privacy import BUDGET, MAX_STEP_COUNT, assert_refused, take_steps
+from tests.faults.test_privacy import BUDGET, MAX_STEP_COUNT, MECHANISM, assert_refused, take_steps
 from tests.support.cluster import run_command
 
 NAMED_BUDGET = BUDGET | {"data_set": "scans"}
@@ -77,6 +78,16 @@ def test_peer_reserves_nothing_without_the_file(create_cluster, accounts_path):
 def test_unrelated_studies_without_a_data_set_share_the_budget(create_cluster):
     assert take_steps(create_cluster(1, privacy=BUDGET)[0], 100) == MAX_STEP_COUNT
     assert take_steps(create_cluster(1, privacy=BUDGET)[0], 1) == 0
+
+
+def test_refusal_names_the_spending_of_other_studies(create_cluster):
+    assert take_steps(create_cluster(1, privacy=BUDGET)[0], 100) == MAX_STEP_COUNT
+    cluster, cause = create_cluster(1, privacy=BUDGET), "10 steps that this site has reserved elsewhere"
+    assert take_steps(cluster[0], 1) == 0
+    assert cause in cluster.format_logs()
+    privacy = json.dumps({"run_id": "plain-http-client", **MECHANISM, "step_count": 1})
+    query = {"base_model_hash": cluster[0].get_entry(0)["model_hash"], "sample_count": 100, "privacy": privacy}
+    assert_refused("budget_spent", cause, cluster[0].put_update, 1, cluster.model_path.read_bytes(), **query)
 
 
 @pytest.mark.parametrize("seed", range(20))

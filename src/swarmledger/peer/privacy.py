@@ -5,6 +5,7 @@ with an outdated ledger has no effect, and is computed again.
 """
 
 import functools
+import logging
 from typing import Any
 
 from msgspec.structs import replace
@@ -24,6 +25,8 @@ from swarmledger.peer.peer import Peer
 from swarmledger.peer.privacy_accountant import compute_epsilon, find_max_step_count
 from swarmledger.peer.queries import refuse_if_forked, require_membership, require_recovery
 from swarmledger.round.submit import UpdateRequest
+
+logger = logging.getLogger(__name__)
 
 
 def refuse_unnoised_values(peer: Peer, subject: str) -> None:
@@ -117,12 +120,20 @@ def _plan_reservation(
         step_count = find_max_step_count(get_epsilon, step_counts, budget.epsilon)
     except LedgerError as error:
         raise RequestError("privacy_violation", str(error)) from error
-    if step_count < steps.step_count and not is_partial:
-        raise RequestError(
-            "budget_spent",
+    if step_count < steps.step_count:
+        message = (
             f"{steps.step_count} steps of the run {run_id} would raise the epsilon of {account.member_name!r} from "
-            f"{account.epsilon:g} to {get_epsilon(steps.step_count):g}; the budget is {budget.epsilon:g}",
+            f"{account.epsilon:g} to {get_epsilon(steps.step_count):g}; the budget is {budget.epsilon:g}"
         )
+        if other_count := sum(item.step_count for item in other_totals):
+            message += (
+                f", and also covers {other_count} steps that this site has reserved elsewhere for the data_set "
+                f"{budget.data_set!r}; a study on other records needs its own privacy.data_set"
+            )
+        if not is_partial:
+            raise RequestError("budget_spent", message)
+        if other_count:
+            logger.warning("%s", message)
     if step_count not in step_counts:
         return None
     return ReserveSteps(run_id, replace(steps, step_count=step_count), hash_value(account), get_epsilon(step_count))
