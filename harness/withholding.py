@@ -90,7 +90,9 @@ def list_withholding_errors(
                 allowed, required = {"too_few_sites"}, {"too_few_sites"}
             # A decayed vector hides no other. A leader of 0.5.0 counts it, so this reason is not required.
             values, base = [update[name] for update in updates], base_model[name]
-            is_trained = np.array([not _is_decayed(base, item, _DEFAULT_STEP_COUNT, False) for item in values])
+            is_trained = np.array(
+                [not _may_be_decayed_vector(name, base, *pair) for pair in zip(values, entry["updates"], strict=True)]
+            )
             trained_values = [item if flag else base for item, flag in zip(values, is_trained, strict=True)]
             trained = changes[name]._replace(upper=changes[name].upper * is_trained)
             allowed |= {"too_few_sites"} if _is_vector_exposed(base, trained_values, trained, limits) else set()
@@ -187,6 +189,16 @@ def _is_decayed(base: Array, values: Array, step_count: int, is_certain: bool) -
     else:
         tolerance = 4 * max(step_count, _DEFAULT_STEP_COUNT) * rounding_error
     return bool(factor > 0 and np.all(abs(new - factor * old) <= tolerance * abs(old)))
+
+
+def _may_be_decayed_vector(name: str, base: Array, values: Array, fields: Mapping[str, Any]) -> bool:
+    """A statistic has no weight decay, and elements of one sign may differ only by the reported steps' rounding."""
+    if re.search(r"(running_(mean|var)|moving_(mean|variance))\Z|batch_stats", name):
+        return False
+    if not _is_decayed(base, values, _DEFAULT_STEP_COUNT, False):
+        return False
+    factors = values[base != 0].astype(np.float64) / base[base != 0].astype(np.float64)
+    return bool(base.min() < 0 < base.max() or np.ptp(factors) <= (fields.get("step_count") or 1) * 2.0**-23)
 
 
 def _omit_shrunk_changes(changes: _Changes, base: Array, updates: Sequence[Array], runs: Sequence[Run]) -> _Changes:

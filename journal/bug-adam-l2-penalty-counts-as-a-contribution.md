@@ -8,7 +8,7 @@
 - **Fix:** a third class of step, which hides no other but must be hidden itself (`masking/shrinkage.py`). The leader applies the exposure rule with and without these steps. So a false positive can only withhold a layer, and a matrix that every site shrinks is merged as before. The class needs no field, because 0.5.0 ignores the negative items of `decayed_matrices`. It holds once the sites and the leader are upgraded.
 - **Tests:** `tests/peer/test_shrunk_matrices.py`. They replace three expected failures that required the class of plain weight decay.
 - **Cost:** per MiB of float32, 0.004 ms for a trained matrix, 0.03 ms for a frozen one and 7 ms for a shrunk one. The members see the class. If every site only decays a matrix and the peers miss it at one or two, its layer is withheld.
-- **Vectors** have that class only if their decay rates agree. The criterion for matrices would take BatchNorm's statistics for decay, because data moves all variances down from 1.
+- **Vectors** have that class only if their decay rates agree. The criterion for matrices would take BatchNorm's statistics for decay, because data moves all variances down from 1. Agreeing rates [did not suffice](bug-trained-tensors-count-as-shrunk.md).
 - **Open:** a clamp, Adam's penalty or 16-bit decay of a vector outside a withheld layer, a tensor below 32 elements, and a step without data that moves elements outward.
 
 ## The criterion

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.peer.test_contributions import SETTINGS, submit_weights
+from tests.peer.test_decayed_matrices import apply_weight_decay
 from tests.peer.test_repeated_matrices import BASE, create_steps, create_updates
 from tests.peer.test_sum_combinations import submit_steps
 from tests.support.cluster import wait_until
@@ -16,6 +17,22 @@ def test_undeclared_l2_penalty_of_adam_does_not_hide_the_only_site_that_trains_a
     steps[0]["norm"] = np.random.default_rng(0).normal(0, 0.01, 64)
     steps[1]["norm"] = steps[2]["norm"] = -1e-3 * np.sign(weights["norm"])
     assert not submit_steps(cluster, steps)["norm"].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only step_count separates rounding from a weak gradient")
+def test_unreported_weight_decay_steps_do_not_hide_the_only_site_that_trains_a_pretrained_gain(create_cluster):
+    weights = BASE | {"norm": np.linspace(0.5, 1.5, 64, dtype="f4")}
+    cluster, steps = create_cluster(3, weights=weights, secure_aggregation=True, **SETTINGS), create_steps(3, 1)
+    steps[0]["norm"] = np.random.default_rng(0).normal(0, 0.01, 64)
+    steps[1]["norm"] = steps[2]["norm"] = apply_weight_decay(weights["norm"]) - weights["norm"]
+    assert not submit_steps(cluster, steps)["norm"].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step that moves every element inward hides no other")
+def test_matrix_is_merged_if_weight_decay_outweighs_the_gradient_at_one_site(create_cluster):
+    cluster, steps = create_cluster(3, weights=BASE, secure_aggregation=True, **SETTINGS), create_steps(3, 1)
+    steps[0]["weight"] = -np.sign(BASE["weight"]) * abs(steps[0]["weight"])
+    assert submit_steps(cluster, steps)["weight"].any()
 
 
 @pytest.mark.slow

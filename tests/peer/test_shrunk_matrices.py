@@ -58,17 +58,57 @@ def test_undeclared_weight_decay_does_not_hide_the_steps_of_a_vector(create_clus
 def test_vector_is_shrunk_only_if_its_decay_rates_agree():
     generator = np.random.default_rng(0)
     base = generator.normal(1, 0.1, 64).astype("f4")
-    assert is_tensor_shrunk(apply_weight_decay(base, 1000, 1e-6), base)
+    assert is_tensor_shrunk(apply_weight_decay(base, 1000, 1e-6), base, step_count=1000)
     assert not is_tensor_shrunk(generator.uniform(0.01, 0.02, 64), base)
     assert not is_tensor_shrunk(base[:4] * 0.99, base[:4])
 
 
-def is_tensor_shrunk(values, base, dtype="F32"):
-    layout = ModelLayout([TensorSpec("weight", dtype, base.shape)])
+@pytest.mark.parametrize("name", ["norm.weight", "norm.running_var"])
+def test_vector_that_data_reduces_at_similar_rates_is_merged(create_cluster, name):
+    weights, generator = BASE | {name: np.ones(64, "f4")}, np.random.default_rng(0)
+    cluster, steps = create_cluster(3, weights=weights, secure_aggregation=True, **SETTINGS), create_steps(3, 1)
+    for step, rate in zip(steps.values(), (0.19, 0.57, 0.96), strict=True):
+        step[name] = rate * (generator.uniform(2e-4, 6e-4, 64) - 1)
+    assert submit_steps(cluster, steps)[name].all()
+    updates = [weights | {name: (weights[name] + step[name]).astype("f4") for name in step} for step in steps.values()]
+    entry, limits = cluster[0].get_entry(1), WithholdingLimits(3, 1000)
+    entry["ring_scale"]["withheld_tensors"] = {name: "too_few_sites"}
+    assert "do not justify" in next(list_withholding_errors(entry, weights, updates, limits))
+
+
+@pytest.mark.parametrize("step_count", [0, 2, 1000])
+@pytest.mark.parametrize("base_spread", [0, 1e-4])
+def test_gain_with_a_weak_gradient_is_no_shrinkage(step_count, base_spread):
+    generator = np.random.default_rng(0)
+    base = generator.normal(1, base_spread, 64)
+    assert not is_tensor_shrunk(0.998 * base + generator.normal(0, 1e-5, 64), base, step_count=step_count)
+
+
+def test_statistic_is_no_shrinkage():
+    base = np.ones(64)
+    assert is_tensor_shrunk(0.81 * base, base)
+    assert not is_tensor_shrunk(0.81 * base, base, name="norm.running_var")
+
+
+@pytest.mark.parametrize(("mean", "spread"), [(1, 0), (1, 1e-4), (1, 0.2), (0, 0.1)])
+@pytest.mark.parametrize(("optimizer_name", "options"), [("AdamW", {}), ("SGD", {}), ("SGD", {"momentum": 0.9})])
+def test_decay_of_a_vector_by_torch_is_recognized(optimizer_name, options, mean, spread):
+    torch = pytest.importorskip("torch")
+    base = np.random.default_rng(0).normal(mean, spread, 256).astype("f4")
+    vector = torch.tensor(base, requires_grad=True)
+    optimizer = getattr(torch.optim, optimizer_name)([vector], 1e-3, weight_decay=0.01, **options)
+    for step_count in range(1, 301):
+        vector.grad = torch.zeros_like(vector)
+        optimizer.step()
+        assert is_tensor_shrunk(vector.detach().numpy(), base, step_count=step_count), step_count
+
+
+def is_tensor_shrunk(values, base, dtype="F32", step_count=0, name="weight"):
+    layout = ModelLayout([TensorSpec(name, dtype, base.shape)])
     models, size = [item.astype(NUMPY_DTYPES[dtype]).tobytes() for item in (values, base)], layout.chunk_size
     detector = ShrinkageDetector(RingLayout(layout))
     for index in range(layout.chunk_count):
-        detector.add_chunk(index, *(data[index * size :][:size] for data in models))
+        detector.add_chunk(index, *(data[index * size :][:size] for data in models), step_count)
     return bool(detector.find_shrunk_tensors())
 
 

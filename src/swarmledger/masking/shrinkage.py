@@ -5,14 +5,16 @@ half of the elements away from zero, and these steps do not. A weak gradient can
 hidden itself. journal/bug-adam-l2-penalty-counts-as-a-contribution.md has the measurements.
 """
 
+import functools
 from collections.abc import Callable
 
 import numpy as np
 
-from swarmledger.masking.weight_decay import has_equal_decay_rates
+from swarmledger.masking.weight_decay import MAX_RATE_SPREAD_PER_STEP, has_equal_decay_rates
 from swarmledger.merge import native
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
+from swarmledger.merge.unnoised import is_statistic_name
 
 # A gradient moves this many elements toward zero with a probability of 2^-32.
 _MIN_ELEMENT_COUNT = 32
@@ -32,19 +34,22 @@ class ShrinkageDetector:
         self._shrunk_names: set[str] = set()
         self._trained_names: set[str] = set()
 
-    def add_chunk(self, index: int, chunk: Buffer, base: Buffer) -> None:
+    def add_chunk(self, index: int, chunk: Buffer, base: Buffer, step_count: int) -> None:
+        """`step_count` is 0 if the trainer has reported none."""
+
         def classify_run(name: str, byte_range: slice, dtype: np.dtype, test: Callable[..., bool | None]) -> None:
             if name not in self._trained_names:
                 result = test(*(np.frombuffer(memoryview(data)[byte_range], dtype) for data in (chunk, base)))
                 if result is not None:
                     (self._shrunk_names if result else self._trained_names).add(name)
 
+        is_decayed = functools.partial(_is_decayed_vector, step_count=step_count)
         with np.errstate(all="ignore"):
             for run in self._layout.matrix_runs[index]:
                 classify_run(run.name, run.byte_range, NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]], is_shrunk)
             for vector_run in self._layout.vector_runs[index]:
-                if vector_run.vector is not None:
-                    classify_run(vector_run.name, vector_run.byte_range, vector_run.dtype, _is_decayed_vector)
+                if vector_run.vector is not None and not is_statistic_name(vector_run.name):
+                    classify_run(vector_run.name, vector_run.byte_range, vector_run.dtype, is_decayed)
 
     def find_shrunk_tensors(self) -> set[int]:
         """Return indices into the layout's `matrix_names`, followed by its `vector_names`."""
@@ -52,14 +57,26 @@ class ShrinkageDetector:
         return {index for index, name in enumerate([*layout.matrix_names, *layout.vector_names]) if name in names}
 
 
-def _is_decayed_vector(values: FloatArray, base_values: FloatArray) -> bool | None:
-    """Data can move all elements of a vector toward zero, as in BatchNorm's statistics, so their rates must agree."""
+def _is_decayed_vector(values: FloatArray, base_values: FloatArray, step_count: int) -> bool | None:
+    """Return whether all elements decay at one rate, or None if too few have changed."""
     if np.array_equal(values, base_values):
         return None
     is_nonzero = (values != 0) | (base_values != 0)
-    if not has_equal_decay_rates(values[is_nonzero], base_values[is_nonzero].astype(np.float64)):
+    values, base_values = values[is_nonzero].astype(np.float64), base_values[is_nonzero].astype(np.float64)
+    if not has_equal_decay_rates(values, base_values):
         return False
-    return True if np.count_nonzero(is_nonzero) >= _MIN_ELEMENT_COUNT else None
+    # A weak gradient also moves the elements of one sign, such as a gain's, toward zero at similar rates.
+    if not base_values.min() < 0 < base_values.max() and not _is_rounded_multiple(values, base_values, step_count):
+        return False
+    return True if len(values) >= _MIN_ELEMENT_COUNT else None
+
+
+def _is_rounded_multiple(values: FloatArray, base_values: FloatArray, step_count: int) -> bool:
+    """Multiplications preserve the elements' order and equality, and each adds one rounding error to their factors."""
+    factors, order = values / base_values, np.argsort(base_values)
+    gaps, base_gaps = np.diff(values[order]), np.diff(base_values[order])
+    is_rounding = np.ptp(factors) <= max(step_count, 1) * MAX_RATE_SPREAD_PER_STEP * factors.max()
+    return bool(is_rounding and gaps.min(initial=0) >= 0 and not gaps[base_gaps == 0].any())
 
 
 def is_shrunk(values: FloatArray, base_values: FloatArray) -> bool | None:

@@ -11,7 +11,7 @@ from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 
 # The rounding of one float32 multiplication separates two elements' decay rates by at most this difference and ratio.
-_MAX_RATE_SPREAD_PER_STEP = 2.0**-23
+MAX_RATE_SPREAD_PER_STEP = 2.0**-23
 _MAX_RATE_RATIO = 2
 # The same step must have the same class at a site that reports no `step_count`.
 _DEFAULT_STEP_COUNT = 1024
@@ -48,5 +48,5 @@ def has_equal_decay_rates(values: FloatArray, base_values: FloatArray, step_coun
     """`base_values` are float64, and not empty."""
     rates = 1 - values.astype(np.float64) / base_values
     low, high = float(rates.min()), float(rates.max())
-    is_rounding = high - low <= step_count * _MAX_RATE_SPREAD_PER_STEP and high <= _MAX_RATE_RATIO * low
+    is_rounding = high - low <= step_count * MAX_RATE_SPREAD_PER_STEP and high <= _MAX_RATE_RATIO * low
     return 0 < low <= high < 1 and (is_rounding or high - low <= min(_MAX_RATE_SPREAD, _MAX_RELATIVE_RATE_SPREAD * low))

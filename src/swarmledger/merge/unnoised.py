@@ -10,9 +10,12 @@ _STATISTIC_SUFFIXES = "running_mean", "running_var", "moving_mean", "moving_vari
 _STATISTIC_COLLECTION = "batch_stats"
 
 
+def is_statistic_name(name: str) -> bool:
+    return name.endswith(_STATISTIC_SUFFIXES) or _STATISTIC_COLLECTION in name
+
+
 def is_unnoised_tensor(spec: TensorSpec) -> bool:
-    is_statistic = spec.name.endswith(_STATISTIC_SUFFIXES) or _STATISTIC_COLLECTION in spec.name
-    return is_statistic or NUMPY_DTYPES[spec.dtype] not in FLOAT_DTYPES
+    return is_statistic_name(spec.name) or NUMPY_DTYPES[spec.dtype] not in FLOAT_DTYPES
 
 
 def check_unnoised_tensors(

@@ -257,7 +257,7 @@ class StagedSubmission(Submission):
                 if any(run.name not in self._undecayed_names for run in layout.matrix_runs[index]):
                     names = find_undecayed_matrices(layout, index, chunk, bases[index], self._step_count)
                     self._undecayed_names.update(names)
-                self._shrinkage_detector.add_chunk(index, chunk, bases[index])
+                self._shrinkage_detector.add_chunk(index, chunk, bases[index], self._step_count)
             self._sketches.update(compute_chunk_sketches(layout, chunks, bases))
 
 
