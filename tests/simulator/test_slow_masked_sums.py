@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from simulator.disk import SimulatedFile
 from simulator.runtime import SimulatedRuntime
 from swarmledger.round.secure.backup import MaskedSumBackup
@@ -56,3 +58,24 @@ def test_secure_round_waits_for_disks_whose_writeback_of_the_masked_sums_is_slow
     monkeypatch.setattr(SimulatedFile, "finish_writeback", record_writeback)
     monkeypatch.setattr(SimulatedRuntime, "run_blocking", run_and_wait)
     assert_scenario_passes(run_scenario, 3, parameter_count=20_000, secure_aggregation=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no plan replaces a holder whose disk makes progress")
+def test_secure_round_does_without_the_only_slow_disk(monkeypatch):
+    """One of five disks writes a chunk every 10 s, and holds about 48 of the model's 80 chunks."""
+    write_chunks, slow_disks = MaskedSumBackup._write_chunks, []
+
+    async def write_slowly(backup, writer, chunks, indices):
+        for index in indices:
+            await asyncio.sleep(10 if writer.file._disk in slow_disks else 0)
+            if not await write_chunks(backup, writer, chunks, [index]):
+                return False
+        return True
+
+    async def run_scenario(study):
+        slow_disks.append(study.sites[-1].disk)
+        await wait_for_more_rounds(study, 1, timeout_seconds=150)
+        assert len(get_latest_entry(study).updates) == 5
+
+    monkeypatch.setattr(MaskedSumBackup, "_write_chunks", write_slowly)
+    assert_scenario_passes(run_scenario, 5, parameter_count=20_000, secure_aggregation=True)
