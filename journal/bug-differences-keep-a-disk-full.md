@@ -9,8 +9,8 @@
 - A peer keeps the merges of three rounds for lagging members, in unlinked files. Only the preparation of a later round freed one, and a full disk prepares none.
 - A gather allocated its optional difference file before the model's file. The difference then kept the space while each attempt failed.
 
-**Fix.** No optional file has priority over a model. A full disk frees the closed rounds' merges, and a gather reserves the model's file first. A secure owner also prepared the masked size for its merged chunks, twice what they need, and kept that for three rounds. It now prepares the merged size.
+**Fix.** No optional file has priority over a model. A full disk frees the closed rounds' merges, in a round's preparation before it reports itself as full, and a gather reserves the model's file first. A secure owner also prepared the masked size for its merged chunks, twice what they need, and kept that for three rounds. It now prepares the merged size.
 
-**Tests.** `tests/simulator/test_workspace.py` has one for each of the three changes, which fails without it. The simulated disk counts no unlinked file, so the first test adds those.
+**Tests.** `tests/simulator/test_workspace.py` has a case for each change, which fails without it. The simulated disk counts no unlinked file, so a fixture adds those.
 
 **Cost.** A lagging member gets a full model from a site whose disk was full.

@@ -4,6 +4,8 @@ import asyncio
 import gc
 import weakref
 
+import pytest
+
 from simulator.disk import SimulatedDisk
 from swarmledger.archive import maintenance
 from swarmledger.archive.model_store import ModelStore
@@ -50,7 +52,8 @@ def test_owner_prepares_for_its_inputs_although_the_leader_has_not_seen_its_base
     assert_scenario_passes(run_scenario, 3, parameter_count=12_000, round_interval_seconds=20.0)
 
 
-def test_full_disk_frees_the_differences_of_closed_rounds(monkeypatch):
+@pytest.fixture
+def count_unlinked_bytes(monkeypatch):
     """As on a real disk, an unlinked difference keeps its space, a third of a model, while it is open."""
     install_difference, get_used_bytes = ModelFiles.install_difference, SimulatedDisk.get_used_bytes
     difference_files = weakref.WeakSet()
@@ -59,22 +62,42 @@ def test_full_disk_frees_the_differences_of_closed_rounds(monkeypatch):
         install_difference(files, writer, model_hash)
         difference_files.add(writer.file)
 
-    def count_all_bytes(disk):
+    def count_bytes(disk):
         linked_ids = set(map(id, disk.files.values()))
         unlinked = [file for file in difference_files if file._disk is disk and id(file._inode) not in linked_ids]
-        return get_used_bytes(disk) + sum(file.get_size() for file in unlinked)
-
-    async def run_scenario(study):
-        await wait_for_more_rounds(study, 1)
-        limit_disks(study, model_count=2.6)
-        for _ in range(6):
-            await wait_for_more_rounds(study, 1)
-            await asyncio.sleep(3)
-            # The simulator's jobs keep their results in reference cycles.
-            gc.collect()
+        return sum(file.get_size() for file in unlinked)
 
     monkeypatch.setattr(ModelFiles, "install_difference", install_and_record)
-    monkeypatch.setattr(SimulatedDisk, "get_used_bytes", count_all_bytes)
+    monkeypatch.setattr(SimulatedDisk, "get_used_bytes", lambda disk: get_used_bytes(disk) + count_bytes(disk))
+    return count_bytes
+
+
+@pytest.mark.usefixtures("count_unlinked_bytes")
+@pytest.mark.parametrize(("model_count", "may_be_full"), [(2.6, True), (4.05, False)])
+def test_rounds_take_the_space_of_earlier_differences(monkeypatch, model_count, may_be_full):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        limit_disks(study, model_count)
+        for _ in range(6):
+            await asyncio.sleep(1)
+            assert may_be_full or all(site.peer.maintenance.can_store_model for site in study.sites)
+            await asyncio.sleep(2)
+            # The simulator's jobs keep their results in reference cycles.
+            gc.collect()
+            await wait_for_more_rounds(study, 1)
+
+    run_int8_scenario(run_scenario, monkeypatch)
+
+
+def test_disk_that_fills_during_a_round_frees_the_earlier_differences(monkeypatch, count_unlinked_bytes):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        await asyncio.sleep(1)
+        study.sites[0].peer.maintenance.record_full_disk()
+        await asyncio.sleep(2)
+        gc.collect()
+        assert [count_unlinked_bytes(site.disk) > 0 for site in study.sites] == [False, True, True]
+
     run_int8_scenario(run_scenario, monkeypatch)
 
 

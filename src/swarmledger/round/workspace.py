@@ -9,7 +9,7 @@ from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.archive.writeback import is_page_cache_crowded
 from swarmledger.runtime.threads import Runtime
-from swarmledger.storage.disk import Disk, File
+from swarmledger.storage.disk import Disk, File, is_disk_full
 from swarmledger.storage.ranges import load_page_cache
 from swarmledger.storage.scratch import Scratch, get_max_memory_bytes
 
@@ -82,6 +82,16 @@ class Workspace:
 
     async def prepare_round(self, sizes: BufferSizes, difference_capacity_bytes: int) -> None:
         """Reserve the disk space for the model and its difference, and fault in the pages for the expected sizes."""
+        try:
+            await self._prepare_space(sizes, difference_capacity_bytes)
+        except OSError as error:
+            if not is_disk_full(error):
+                raise
+            # A peer that reports a full disk is excluded from the round, so the cache is freed first.
+            self.release_closed_differences()
+            await self._prepare_space(sizes, difference_capacity_bytes)
+
+    async def _prepare_space(self, sizes: BufferSizes, difference_capacity_bytes: int) -> None:
         run_blocking, name = self._runtime.run_blocking, self.get_file_name()
         content, _ = await self._store.open_partial(name)
         self.is_file_reserved = True
