@@ -15,3 +15,7 @@
 **Cost.** 0.006 ms for a vector of 1,024 elements. Such a trainer now stops with an error.
 
 **Tests.** The tests with large constants in `tests/merge/test_invariants.py` cover every encoding and float dtype, for vectors and matrices. Only secure vectors failed them. `tests/peer/test_large_vector_values.py` has the refusal.
+
+## The refusal stopped a valid training
+
+A model acting as tester of secure sums found this before the release. BatchNorm on unnormalized features had variances of 1e10, and one feature was constant. Its variance decayed toward 0, so the peer refused the update of round 4, while 0.5.0 trained on. A statistic is now exempt if at least half of its elements are large. Exempting every statistic would let one huge feature silently stop the others' statistics. `tests/peer/test_large_vector_values.py` has both cases.

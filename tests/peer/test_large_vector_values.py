@@ -1,5 +1,7 @@
 """A vector has one step in a secure round, and the change of a large value makes it too coarse."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import safetensors.numpy
@@ -22,3 +24,14 @@ def test_update_whose_mask_value_decays_is_refused_until_that_value_is_constant(
     assert error.value.code == "invalid_update"
     steps = {index: item | {"logits": step} for index, item in create_steps(3, 1).items()}
     assert submit_steps(cluster, steps)["logits"] == pytest.approx(3 * step)
+
+
+@pytest.mark.parametrize("large_count", [1, 63])
+def test_statistic_is_refused_only_if_most_of_its_elements_are_unresolved(create_cluster, large_count):
+    is_large = np.arange(64) < large_count
+    variances, step = np.where(is_large, 1e10, 1e-4).astype("f4"), np.where(is_large, 4e9, -7e-5).astype("f4")
+    cluster = create_cluster(3, weights=BASE | {"norm.running_var": variances}, secure_aggregation=True, **SETTINGS)
+    cluster[0].wait_for_state("ready")
+    body = safetensors.numpy.save(BASE | {"norm.running_var": variances + step})
+    with pytest.raises(RequestError, match="has a large value") if large_count == 1 else contextlib.nullcontext():
+        cluster[0].put_update(1, body, base_model_hash=cluster[0].get_entry(0)["model_hash"], sample_count=100)

@@ -307,7 +307,7 @@ class RingCodec:
                 difference = vectors.subtract_with_dither(values, base_values, vectors.create_vector_noise(values))
                 measurement.vector_peaks.append(float(np.abs(difference).max(where=values != base_values, initial=0)))
                 measurement.vector_roundings.append(vectors.measure_rounding(values, base_values))
-                measurement.vector_changes.append(vectors.measure_changes(values, base_values))
+                measurement.vector_changes.append(vectors.measure_changes(run.name, values, base_values))
                 differences[run.vector] = difference
         return differences
 

@@ -21,6 +21,7 @@ from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.ring.lanes import LANE_BITS, MAX_WIDE_CODE
 from swarmledger.merge.rules.mean import round_once
 from swarmledger.merge.schema import FLOAT_DTYPES, Buffer
+from swarmledger.merge.unnoised import is_statistic_name
 from swarmledger.merge.validation import compute_value_limit
 
 # Outweighs the rounding of the products, which could otherwise move a code past the site's value.
@@ -84,10 +85,15 @@ def measure_rounding(values: NDArray[Any], base: NDArray[Any]) -> tuple[float, f
     return float(changes.max(where=is_beyond_precision, initial=0)), noise_epsilon * min(float(magnitudes.max()), 1.0)
 
 
-def measure_changes(values: NDArray[Any], base: NDArray[Any]) -> tuple[float, float]:
-    """Return the largest change of the elements that are large values in `base`, and that of the other elements."""
+def measure_changes(name: str, values: NDArray[Any], base: NDArray[Any]) -> tuple[float, float]:
+    """Return the largest change of the elements that are large values in `base`, and that of the other elements.
+
+    A statistic of unnormalized inputs has no mask. If most of its elements are large, all of them count as ordinary.
+    """
     changes = np.abs(np.subtract(values, base, dtype=np.float64))
     is_large = np.abs(base, dtype=np.float64) > _MAX_ORDINARY_MAGNITUDE
+    if is_statistic_name(name) and 2 * np.count_nonzero(is_large) >= len(base):
+        return 0.0, float(changes.max())
     return float(changes.max(where=is_large, initial=0)), float(changes.max(where=~is_large, initial=0))
 
 
