@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness.namespaces import PrivateNetwork
+from swarmledger.plain_http import PLAIN_HTTP_VARIABLE
 from tests.operations.sites import parse_doctor_output, wait_for_warning, wait_until_healthy
 from tests.support.cluster import COMMAND, create_weights, wait_until
 
@@ -21,7 +22,8 @@ IDLE_TIMEOUT_SECONDS = 5
 
 
 @pytest.fixture
-def create_site(cluster):
+def create_site(cluster, monkeypatch):
+    monkeypatch.setenv(PLAIN_HTTP_VARIABLE, "1")
     with PrivateNetwork() as network:
         network.enter_as_host()
 

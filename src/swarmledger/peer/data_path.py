@@ -265,13 +265,13 @@ class DataPath:
         plan = directive and (directive.prepare.ballot.proposer, directive.owner_weights, directive.excluded_owners)
         if plan != self._relay_plan:
             self._relay_plan = plan
-            busy_keys = set()
+            busy_keys, slow_keys = set(), set()
             if directive is not None:
-                members = zip(self._history.state.members.keys, directive.owner_weights, strict=False)
-                excluded = set(directive.excluded_owners)
-                busy_keys = {key for index, (key, weight) in enumerate(members) if not weight or index in excluded}
+                keys, excluded = self._history.state.members.keys, set(directive.excluded_owners)
+                slow_keys = {key for index, key in enumerate(keys) if index in excluded}
+                busy_keys = {key for key, weight in zip(keys, directive.owner_weights, strict=False) if not weight}
                 busy_keys.add(directive.prepare.ballot.proposer)
-            self._router.set_busy_keys(busy_keys)
+            self._router.set_busy_keys(busy_keys, slow_keys)
 
     def _list_announcements(self) -> Announcements:
         state, online = self._history.state, self._detector.online

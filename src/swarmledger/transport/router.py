@@ -25,12 +25,16 @@ class Router:
         self._routes: dict[Key, Link | None] = {}
         self._routes_version = -1
         self._busy_keys: Set[Key] = frozenset()
+        self._slow_keys: Set[Key] = frozenset()
         links.on_packet = self._handle_packet
 
-    def set_busy_keys(self, keys: Set[Key]) -> None:
-        """The members of `keys` relay only if no other timely neighbor can."""
-        if keys != self._busy_keys:
-            self._busy_keys = keys
+    def set_busy_keys(self, keys: Set[Key], slow_keys: Set[Key]) -> None:
+        """These members relay only if no other timely neighbor can.
+
+        Those of `slow_keys` also yield to a neighbor that was late earlier: their link to the destination may be slow.
+        """
+        if (keys, slow_keys) != (self._busy_keys, self._slow_keys):
+            self._busy_keys, self._slow_keys = keys, slow_keys
             self._routes_version = -1
 
     def find_route(self, key: Key) -> Link | None:
@@ -84,8 +88,9 @@ class Router:
 
     def _rank_relay(self, link: Link) -> tuple[bool, ...]:
         """A peer with far more links than this one has a route to most members, and would relay for all of them."""
-        is_busy = link.connection.remote_key in self._busy_keys or len(link.neighbors) > 2 * len(self.links.by_key)
-        return link.connection.remote_key in self.links.avoided_keys, link.is_late, link.was_late, is_busy
+        key = link.connection.remote_key
+        is_busy = key in self._busy_keys or len(link.neighbors) > 2 * len(self.links.by_key)
+        return key in self.links.avoided_keys, link.is_late, key in self._slow_keys, link.was_late, is_busy
 
     def _is_delivering(self, link: Link) -> bool:
         """TCP can stall in one direction. The other end then leaves this peer out of its neighbors."""
