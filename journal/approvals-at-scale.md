@@ -23,6 +23,19 @@ Two questions needed separate machines. Do 1,000 peers with a round trip of 50 m
 
 "New" is 24250456, with a few later commits. The first two rounds have five proposals, and the others ten. **The median commit fell from 12.5 to 5.6 s, which is 1.44 times that without churn. The targets were 3 s and 1.25 times.**
 
+### 500 peers on one machine
+
+`close_round --peers 500 --parameters 1000000 --compression int8 --interval 20 --sample-counts equal --stragglers 0.1 --churn 5 --rounds 5 --seed 7`, on 32 cores. Each row is one run. **With single approvals, the benchmark still fails its check that a change applies within two rounds.**
+
+| Machine | Approvals | Commits, s | Approvals, s | Changes applied, of 40 | Lowest inclusion | Checks |
+|---|---|---|---|--:|--:|---|
+| Idle Zen 5, c2f46635 | One by one | 2.9, 1.8, 2.7, 2.2, 2.3 | 56 to 64 | 15 | 100% | Fail |
+| The same | Batched | 3.1, 1.6, 2.4, 3.1, 2.2 | 13 to 17 | 40 | 99.8% | Pass |
+| An older EPYC, 3706bae0; its host withheld 13% | Batched | 3.0, 7.7, 2.8, 4.0, 3.2 | 28 to 48 | 10 | 37% | Fail |
+| The same; 9% | No churn, three rounds | 4.9, 4.4, 3.1 | | | 57%, in the first round | Pass |
+
+A run with single approvals on that machine, of which the host withheld 27%, applied no change in three rounds and reached its time limit. So did two earlier runs on such machines, before the last three changes below. Earlier runs of 0b10ace2, on another machine, needed 100 to 114 s for the approvals.
+
 ## Where the time goes
 
 Seconds after the seal at which half, 90% and all peers had finished a phase, in round 3 of the first run of 0b10ace2, and of the second new run with single approvals. The shares are those of all cores in the new run, since the previous row's median. The disk had at most 1%.
@@ -91,3 +104,6 @@ The cost is 280 lines of C that no library maintains, and 8 MB at each of 1,000 
 |---|---|
 | Commit of 3 s, and 6 at worst | The round itself takes 3.2 to 4.0 s on these machines. Churn adds about 0.3 s for the next majority's reports and 0.3 s for the larger entry. The worst rounds waited for single owners. |
 | Ten approvals one by one in 5 s | A decision takes 1.5 to 1.9 s, during which the cores idle half of the time. The leader spends about 0.11 s on a decision of 260 members, in a flat profile, or 0.4 s for 1,000 on Zen 5. It is in series with the followers' 0.4 s of a machine, and with about six hops of 25 ms. Ten decisions of 0.5 s would need a native loop at the leader, and one phase 1 for several instances. |
+| 500 peers on one machine: 10 s, and the check | The benchmark has 64 requests in flight, so ten proposals take 10 + 79 decisions in sequence, and a majority takes 10 + 40. A decision takes 0.65 to 1 s, and a round has room for 17. Their signatures alone, at 18 µs each, take 7 s on 32 cores, and their two writes about as long again. The check needs decisions of about 0.35 s. |
+
+For that last row, two designs were only estimated. Sending a decision to a bare majority would save about a third, and leaves the other members behind. Acknowledging a command once a majority has stored it, before a decision orders it, would remove most decisions. It needs a recovery of those commands at each new leader, which 0.5.0 lacks, and [the design before the log](commands-in-the-log.md) had many bugs of that kind.
