@@ -54,15 +54,6 @@ class StorageConfiguration:
 
 
 @dataclass(frozen=True)
-class AttestationConfiguration:
-    """Each field is a preprocessor parameter of attestations.pml, with the name in upper case."""
-
-    source: ClassVar[str] = "attestations.pml"
-    members: int
-    faulty_members: int
-
-
-@dataclass(frozen=True)
 class CommandConfiguration:
     """Each field is a preprocessor parameter of commands.pml, with the name in upper case."""
 
@@ -79,10 +70,7 @@ class UpgradeConfiguration:
     entries: int
 
 
-CONFIGURATIONS: dict[
-    str, Configuration | StorageConfiguration | AttestationConfiguration | CommandConfiguration | UpgradeConfiguration
-] = {
-    "attestations": AttestationConfiguration(5, 1),
+CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | CommandConfiguration | UpgradeConfiguration] = {
     "ballots": Configuration(3, 3, 4, unmasking=True),
     "restarts": Configuration(3, 3, 2, prune=False, ballot_reuse=True, copies=True, restores=True),
     "disks_2": Configuration(2, 2, 4, copies=True, restores=True, skips=True),
@@ -229,11 +217,6 @@ RULES = {
     "RELEASE_AFTER_COMMIT": ("ballots", "privacy"),
     "ONE_LIST_PER_ROUND": ("decisions", "privacy"),
     "SEEDS_PER_ROUND": ("replace_two", "privacy"),
-    "ATTESTER_VERIFIES": ("attestations", "validity"),
-    "TWO_ATTESTATIONS": ("attestations", "validity"),
-    "DISTINCT_ATTESTERS": ("attestations", "validity"),
-    "ATTESTED_DIGEST": ("attestations", "validity"),
-    "ATTESTATION_SIGNATURE": ("attestations", "validity"),
     "DIFFERENCE_SYNCED": ("files", "durability"),
     "DIFFERENCE_NAME_SYNCED": ("files", "durability"),
     "BASE_IS_FULL_FILE": ("files", "durability"),
@@ -266,7 +249,6 @@ WITNESSES = {
     "COMMIT_BY_JOINER": "replace_two",
     "COMMIT_BY_RECORDED_INCARNATION": "recovery_1_2",
     "COMMIT_BY_MEMBER_WITHOUT_MODEL": "retention",
-    "VOTE_ON_ATTESTATIONS": "attestations",
     "VOTE_BEFORE_FULL_FILE": "files",
     "REBUILD_AFTER_POWER_LOSS": "files",
     "BASE_PRUNED_AFTER_DIFFERENCE": "files",

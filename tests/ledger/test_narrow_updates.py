@@ -5,7 +5,7 @@ import math
 import pytest
 
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.validation import check_update_header, validate_entry
+from swarmledger.ledger.validation import check_update_headers, validate_entry
 from tests.ledger.builders import Study
 
 
@@ -51,4 +51,4 @@ def test_limit_follows_the_weighted_steps(narrow_update, other_update, settings,
 def test_width_is_refused_outside_plain_int8_rounds_of_format_5(code_bits, settings):
     study = Study(**settings)
     with pytest.raises(LedgerError, match=f"does not allow an update with code_bits = {code_bits}"):
-        check_update_header(study.state, study.create_update(0, code_bits=code_bits))
+        check_update_headers(study.state, [study.create_update(0, code_bits=code_bits)])

@@ -1,25 +1,17 @@
 """Known issues of the ledger's rules. Each test states the right behavior."""
 
-from unittest import mock
-
 import pytest
 from msgspec.structs import replace
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
-from swarmledger.protocol import attestations
-from swarmledger.replica.actions import ValidateValue
-from tests.ledger import test_signature_checks
 from tests.ledger.builders import Study
 from tests.ledger.test_keep_best import commit_rounds, find_best_round
 from tests.ledger.test_outlier_gaps import TRAINED, create_updates
 from tests.ledger.test_published_models import PUBLICATION
 from tests.ledger.test_retention import KEEP_BEST, commit_round
-from tests.ledger.test_signature_checks import attest_updates, perform_action
 
 UNICODE_15_CHARACTER = "\U0001fa77"
-
-large_study = test_signature_checks.large_study
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only keeping every model covers every late score")
@@ -49,13 +41,3 @@ def test_update_with_500_times_the_median_distance_is_not_merged_by_default():
     diverged = TRAINED | {name: 500 * TRAINED[name] for name in ("distance", "matrix_distance")}
     with pytest.raises(LedgerError, match="exactly the outliers"):
         study.commit_entry(study.create_entry(create_updates(study, [TRAINED] * 4 + [diverged])))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a voter trusts two attestations of a group")
-def test_two_faulty_attesters_get_no_invalid_signature_accepted(large_study):
-    study, valid_updates = large_study
-    updates = [replace(valid_updates[0], sample_count=101), *valid_updates[1:]]
-    with mock.patch.object(attestations, "verify_record", return_value=True):
-        selected = attestations.select_attestations(attest_updates(study, updates))
-    with pytest.raises(LedgerError, match="has an invalid signature"):
-        perform_action(ValidateValue(study.state, study.create_entry(updates), selected), study.keys[0])

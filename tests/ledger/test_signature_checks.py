@@ -1,18 +1,31 @@
-"""A voter verifies every signature of a certificate, and every one of a proposal that two members have not attested."""
+"""A voter verifies every signature of a certificate, and every one of a proposal."""
 
 import asyncio
+import hashlib
 import random
 from unittest import mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from swarmledger.consensus.acceptor import Prepare
 from swarmledger.ledger import signing
 from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.entry import Ballot
 from swarmledger.peer.driver import Driver
-from swarmledger.protocol import attestations
+from swarmledger.protocol.messages import MESSAGE_DECODER, Directive
 from swarmledger.replica.actions import ValidateRecords, ValidateValue
+from swarmledger.replica.voter import Voter
 from tests.ledger import builders
+
+ATTESTATIONS_INDEX = 1 + Directive.__struct_fields__.index("merge_attempt") + 1
+
+
+class Attestation(signing.SignedRecord, frozen=True):
+    """The record with which a member of protocol 7 confirms the signatures of its group's updates."""
+
+    digest: bytes
 
 
 def perform_action(action, own_key, validated=None):
@@ -52,53 +65,23 @@ def test_validated_proposal_does_not_stand_for_an_equal_entry_with_another_encod
         perform_action(ValidateRecords(state, [replace(committed, entry=changed_entry)], key), key, validated)
 
 
-@pytest.fixture(scope="module")
-def large_study():
-    """Return a study with 8 groups, in which only the site with the last index is no member, and its updates."""
-    with mock.patch.object(builders, "SITE_COUNT", 161):
+def test_voter_ignores_the_attestations_of_a_leader_of_protocol_7():
+    """Two faulty members of the group have attested an invalid signature. The later validations use the key tables."""
+    with mock.patch.object(builders, "SITE_COUNT", 160):
         study = builders.Study(160)
-    members = study.state.members
-    return study, sorted(map(study.create_update, range(160)), key=lambda item: members.get_merge_position(item.signer))
-
-
-def attest_updates(study, updates):
-    items = [
-        attestations.create_attestation(signer, study.state, updates, study.state.owner_weights)
-        for signer in study.signers
-    ]
-    return list(filter(None, items))
-
-
-def test_voter_verifies_only_the_groups_without_two_attestations(large_study):
-    study, updates = large_study
-    members = study.state.members
-    created = attest_updates(study, updates)
-    assert len(created) == 3 * members.group_count
-    selected = attestations.select_attestations(item for item in created if members.get_group_index(item.signer))
-    signing.verify_digest.cache_clear()
-    action = ValidateValue(study.state, study.create_entry(updates), selected)
-    assert perform_action(action, study.keys[0]).round == 1
-    assert signing.verify_digest.cache_info().misses == len(members.get_group(0)) + 2 * (members.group_count - 1)
-
-
-@pytest.mark.parametrize("second_attestation", ["repeated", "forged", "of_valid_list", "of_non_member"])
-def test_one_faulty_attester_gets_no_invalid_signature_accepted(large_study, second_attestation):
-    study, valid_updates = large_study
-    members = study.state.members
-    updates = [replace(valid_updates[0], sample_count=101), *valid_updates[1:]]
-    assert all(members.get_group_index(item.signer) for item in attest_updates(study, updates))
-    with mock.patch.object(attestations, "verify_record", return_value=True):
-        faulty, other = [item for item in attest_updates(study, updates) if not members.get_group_index(item.signer)][
-            :2
-        ]
-    second = {
-        "repeated": [faulty],
-        "forged": [replace(other, signature=faulty.signature)],
-        "of_valid_list": attest_updates(study, valid_updates),
-        "of_non_member": [study.signers[-1].sign_record(faulty)],
-    }[second_attestation]
-    entry = study.create_entry(updates)
-    with pytest.raises(LedgerError, match=r"the update of .* has an invalid signature"):
-        perform_action(ValidateValue(study.state, entry, [faulty, *second]), study.keys[0])
-    with pytest.raises(LedgerError, match=r"the update of .* has an invalid signature"):
-        perform_action(ValidateRecords(study.state, [study.certify_entry(entry)], study.keys[0]), study.keys[0])
+    state, members = study.state, study.state.members
+    updates = sorted(map(study.create_update, range(160)), key=lambda item: members.get_merge_position(item.signer))
+    updates[0] = replace(updates[0], sample_count=101)
+    digest = hashlib.sha256(msgspec.msgpack.encode(updates[: len(members.get_group(0))])).digest()
+    signers = [signer for signer in study.signers if signer.key in members.get_group(0)][:2]
+    prepare = Prepare(state.position, Ballot(1, study.keys[0], b""), {})
+    fields = msgspec.msgpack.decode(
+        msgspec.msgpack.encode(Directive(prepare, 0, b"", (), entry=study.create_entry(updates)))
+    )
+    fields = [*fields[:ATTESTATIONS_INDEX], [signer.sign_record(Attestation(b"", b"", digest)) for signer in signers]]
+    directive, actions = MESSAGE_DECODER.decode(msgspec.msgpack.encode(fields)), []
+    voter = Voter(study.signers[0], study.history, mock.Mock(), mock.Mock(accepted_ballot=None), {}, actions)
+    voter.validate_proposal(directive)
+    for _ in range(3):
+        with pytest.raises(LedgerError, match=r"the update of .* has an invalid signature"):
+            perform_action(actions[0], study.keys[0])

@@ -14,7 +14,6 @@ from swarmledger.ledger.governance import SetSettings
 from swarmledger.peer.driver import Driver
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.queries import wait_for_proposed_commands
-from swarmledger.protocol.attestations import find_attested_keys
 from swarmledger.replica.actions import Write
 from swarmledger.replica.entry_builder import EntryBuilder
 from tests.simulator.scenarios import (
@@ -38,13 +37,12 @@ def lower_limits(monkeypatch):
     monkeypatch.setattr(tuning, "MIN_OWNER_COLUMN_COUNT", 3)
 
 
-def test_few_owners_merge_every_update_and_attest_them():
+def test_few_owners_merge_every_update():
     async def run_scenario(study):
         await wait_for_full_round(study)
         leader = await wait_for_phase(study, "chosen")
         state, directive = leader.peer.history.state, leader.peer.replica.election.directive
         assert sum(map(bool, directive.owner_weights)) == 3 * state.members.group_count
-        assert find_attested_keys(state, directive.entry.updates, directive.attestations) == set(state.members.keys)
         await wait_for_more_rounds(study, 1)
         assert len(get_latest_entry(study).updates) == 24
 

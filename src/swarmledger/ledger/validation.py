@@ -1,7 +1,7 @@
 """The rules that a decision or an entry must satisfy, given the state before it."""
 
 import functools
-from collections.abc import Container
+from collections.abc import Sequence
 
 from swarmledger.ledger.code import compute_code_hash_prefix
 from swarmledger.ledger.commands.machine import CommandChecker
@@ -36,7 +36,8 @@ from swarmledger.ledger.governance import (
 from swarmledger.ledger.masked_sums import check_one_way_setting
 from swarmledger.ledger.masking_keys import check_masking_keys
 from swarmledger.ledger.narrow_updates import check_code_bits, exceeds_error_limit
-from swarmledger.ledger.signing import Key, verify_record
+from swarmledger.ledger.signature_batches import verify_digests
+from swarmledger.ledger.signing import Key, create_signed_digest, verify_record
 from swarmledger.ledger.state import StudyState, apply_decision, apply_entry
 
 
@@ -52,11 +53,8 @@ def validate_decision(state: StudyState, decision: Decision) -> StudyState:
     return apply_decision(state, decision)
 
 
-def validate_entry(state: StudyState, entry: Entry, attested_keys: Container[Key] = ()) -> StudyState:
-    """Check every rule that a voter checks, except those about the model bytes, and return the next state.
-
-    Other members have verified the signatures of the merged updates of `attested_keys`.
-    """
+def validate_entry(state: StudyState, entry: Entry) -> StudyState:
+    """Check every rule that a voter checks, except those about the model bytes, and return the next state."""
     if state.is_finished:
         raise LedgerError(f"the study finished with round {state.round}")
     state = functools.reduce(validate_decision, entry.decisions[len(state.decisions) :], state)
@@ -65,7 +63,7 @@ def validate_entry(state: StudyState, entry: Entry, attested_keys: Container[Key
         raise LedgerError(f"entry {entry.round} names a leader that is not a member")
     if len(entry.owner_weights) != len(next_state.members):
         raise LedgerError(f"entry {entry.round} does not have one owner weight for each next member")
-    _check_update_list(state, entry, attested_keys)
+    _check_update_list(state, entry)
     _check_exclusions(state, entry)
     _check_masked_entry(state, entry)
     if entry.masking_keys and not entry.rules.has_masking_keys:
@@ -92,7 +90,16 @@ def validate_committed_entry(state: StudyState, committed: CommittedEntry) -> St
     return validate_entry(state, committed.entry)
 
 
-def check_update_header(state: StudyState, header: UpdateHeader, *, is_attested: bool = False) -> None:
+def check_update_headers(state: StudyState, headers: Sequence[UpdateHeader]) -> None:
+    for header in headers:
+        _check_update_header(state, header)
+    results = verify_digests([create_signed_digest(state.study_id, header) for header in headers])
+    if not all(results):
+        name = state.members.get_member(headers[results.index(False)].signer).name
+        raise LedgerError(f"the update of {name!r} has an invalid signature")
+
+
+def _check_update_header(state: StudyState, header: UpdateHeader) -> None:
     if header.signer not in state.members:
         raise LedgerError(f"an update is not from a member of round {state.round + 1}")
     name = state.members.get_member(header.signer).name
@@ -107,16 +114,11 @@ def check_update_header(state: StudyState, header: UpdateHeader, *, is_attested:
     check_code_bits(state, header)
     if header.code_hash_prefix != compute_code_hash_prefix(state.settings):
         raise LedgerError(f"the update of {name!r} does not declare the code of round {state.round + 1}")
-    if not is_attested and not verify_record(state.study_id, header):
-        raise LedgerError(f"the update of {name!r} has an invalid signature")
 
 
-def _check_update_list(state: StudyState, value: Entry | MaskedList, attested_keys: Container[Key] = ()) -> None:
+def _check_update_list(state: StudyState, value: Entry | MaskedList) -> None:
     subject = f"entry {value.round}" if isinstance(value, Entry) else f"the masked list of round {state.round + 1}"
-    for header in value.updates:
-        check_update_header(state, header, is_attested=header.signer in attested_keys)
-    for header in value.excluded_updates:
-        check_update_header(state, header)
+    check_update_headers(state, (*value.updates, *value.excluded_updates))
     if state.settings.privacy is not None:
         spender_keys = {key for account in state.command_state.privacy_accounts if account.runs for key in account.keys}
         if any(header.signer not in spender_keys for header in value.updates):

@@ -19,7 +19,6 @@ from swarmledger.masking.ring import check_decided_scale
 from swarmledger.peer.checkpoints import fetch_checkpoint, serve_checkpoint
 from swarmledger.peer.commit_log import log_commit
 from swarmledger.peer.stepper import Stepper
-from swarmledger.protocol.attestations import find_attested_keys
 from swarmledger.protocol.requests import (
     AcceptedValue,
     AcceptedValueRequest,
@@ -228,9 +227,9 @@ class Driver:
                 return True
 
     def _validate_value(self, action: ValidateValue) -> StudyState:
-        state, value, attestations = action
+        state, value = action
         if isinstance(value, Entry):
-            return validate_entry(state, value, find_attested_keys(state, value.updates, attestations))
+            return validate_entry(state, value)
         next_state = validate_decision(state, value)
         check_decided_scale(state, value, self._store.files.layout)
         return next_state

@@ -7,7 +7,7 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.ledger.validation import check_update_header
+from swarmledger.ledger.validation import check_update_headers
 from swarmledger.planning.degraded_members import find_degraded_members
 from swarmledger.planning.owners import can_own_chunks
 from swarmledger.protocol.agent_report import AgentState
@@ -178,7 +178,7 @@ class MemberTable:
     def _is_valid(self, update: UpdateHeader) -> bool:
         if update.signature not in self._validity:
             try:
-                check_update_header(self._state, update)
+                check_update_headers(self._state, [update])
                 self._validity[update.signature] = True
             except LedgerError as error:
                 self._validity[update.signature] = False

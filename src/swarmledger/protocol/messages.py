@@ -17,7 +17,6 @@ from swarmledger.ledger.entry import (
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.attestations import Attestation
 from swarmledger.protocol.reports import ModelId, PredictedUpdate, Progress, Status
 
 
@@ -87,8 +86,8 @@ class Directive(Record, frozen=True, tag=1):
     """The recovering peers for which the round's deadline was extended."""
     merge_attempt: int = 0
     """Counts the repetitions of the round's merge. See `planning/mismatches.py`."""
-    attestations: tuple[Attestation, ...] = ()
-    """Those that the members had reported when `entry` was proposed."""
+    unused_attestations: tuple[tuple[bytes, ...], ...] = ()
+    """Keeps the position of a field of protocol 7. It is ignored, because a voter verifies every signature itself."""
     narrow_code_bits: tuple[tuple[int, int], ...] = ()
     """By member index, the width for an update whose submission has not started. See `planning/code_widths.py`."""
     refuses_narrow_updates: bool = False

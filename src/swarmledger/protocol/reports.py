@@ -16,7 +16,6 @@ from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.agent_report import AgentReport
-from swarmledger.protocol.attestations import Attestation
 from swarmledger.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 
 
@@ -177,8 +176,8 @@ class Status(DataStatus, frozen=True, kw_only=True):
     protocol_versions: tuple[int, int] = MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
     """The oldest and the newest of the sender's release. A relayed sender shows them in no `Hello`."""
     max_format_version: int = BASE_FORMAT_VERSION
-    attestation: Attestation | None = None
-    """Of the sender's group in the sealed list."""
+    unused_attestation: tuple[bytes, ...] | None = None
+    """Keeps the position of a field of protocol 7."""
 
     @property
     def is_coordinator(self) -> bool:
@@ -285,6 +284,5 @@ def omit_round_reports(status: Status, progress: Progress) -> tuple[Status, Prog
         disconnected_members=(),
         leader_failure=None,
         degraded_links=(),
-        attestation=None,
     )
     return status, replace(progress, processed_chunk_count=0, link_bytes_per_second=None, disk_delay_seconds=0.0)

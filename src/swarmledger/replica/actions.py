@@ -15,7 +15,6 @@ from swarmledger.ledger.segment import Committed, Fork
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.protocol.attestations import Attestation
 from swarmledger.protocol.messages import Message
 from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.protocol.reports import ModelId
@@ -39,7 +38,6 @@ class ValidateValue(NamedTuple):
 
     state: StudyState
     value: Entry | Decision
-    attestations: Sequence[Attestation] = ()
 
 
 class ValidateRecords(NamedTuple):

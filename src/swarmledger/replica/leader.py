@@ -17,7 +17,6 @@ from swarmledger.ledger.entry import Decision, Entry, UpdateHeader
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, create_record
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.attestations import Attestation, select_attestations
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import Commit, Directive
 from swarmledger.protocol.phases import log_phase
@@ -201,7 +200,6 @@ class Leader:
             drop_reasons=() if entry else plan.drop_reasons,
             required_model=None if entry else self.builder.required_model,
             entry=entry,
-            attestations=self._list_attestations() if entry and entry is not previous.entry else previous.attestations,
             decision=value if isinstance(value, Decision) else None,
             scale=plan.scale,
             merge_attempt=plan.merge_attempt,
@@ -227,9 +225,6 @@ class Leader:
         self._unconstrained_at = min(self._unconstrained_at, now)
         may_wait = self._is_large_study and self.prepare.position[1] > 0 and self._proposer.value is None
         return not may_wait or now >= self._unconstrained_at + self._detector.tick_seconds
-
-    def _list_attestations(self) -> tuple[Attestation, ...]:
-        return select_attestations(filter(None, (seen.status.attestation for seen in self._detector.online.values())))
 
     def _list_voted_models(self) -> tuple[bytes, ...]:
         votes = () if self._proposer.has_completed_phase_one else (item.acceptance for item in self._promises.values())

@@ -313,7 +313,6 @@ class Replica:
             leader_failure=self.detector.leader_failure,
             nominee=election.nominee,
             hears_lost_majority=self.table.counter.has_lost_majority,
-            attestation=self.voter.attestation,
             software_version=SOFTWARE_VERSION,
             max_format_version=LEDGER_FORMAT_VERSION,
             is_history_complete=self.history.is_complete,

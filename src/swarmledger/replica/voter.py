@@ -19,13 +19,12 @@ from swarmledger.consensus.recovery import (
     renew_incarnation,
 )
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.entry import Decision, Entry, IncarnationClaim, UpdateHeader, sign_vote
+from swarmledger.ledger.entry import Decision, Entry, IncarnationClaim, sign_vote
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import INCARNATION_SIZE
 from swarmledger.ledger.segment import Committed
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
-from swarmledger.protocol.attestations import Attestation, create_attestation
 from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.reports import ModelId
@@ -61,8 +60,6 @@ class Voter:
         self._valid_value: Entry | Decision | None = None
         self._claim: IncarnationClaim | None = None
         self._acceptance = self._sign_acceptance()
-        self.attestation: Attestation | None = None
-        self._attested_updates: tuple[UpdateHeader, ...] = ()
 
     @property
     def is_trusted(self) -> bool:
@@ -155,17 +152,13 @@ class Voter:
         return self.state.sequence >= self._own_proposal[1]
 
     def validate_proposal(self, directive: Directive | None) -> None:
-        """Attest a new sealed list, and start the validation of a new proposal."""
+        """Start the validation of a new proposal."""
         if directive is None:
-            self.attestation, self._attested_updates = None, ()
             return
         state, value = self._history.state, directive.value
-        if directive.updates and directive.updates is not self._attested_updates:
-            self._attested_updates = directive.updates
-            self.attestation = create_attestation(self._signer, state, directive.updates, directive.owner_weights)
         if value is not None and value.position == state.position and value is not self._proposed_value:
             self._proposed_value = value
-            self._actions.append(ValidateValue(state, value, directive.attestations))
+            self._actions.append(ValidateValue(state, value))
 
     def record_valid_value(self, value: Entry | Decision) -> None:
         if value is self._proposed_value:
