@@ -15,7 +15,6 @@ from pathlib import Path
 
 from swarmledger.ledger.commands.machine import CommandChecker
 from swarmledger.ledger.commands.records import ChangeApprovals, sign_command
-from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import Ballot, Certificate, CommittedEntry, Decision, Entry, UpdateHeader, sign_vote
 from swarmledger.ledger.governance import (
     AddMember,
@@ -96,7 +95,7 @@ class _LedgerBuilder:
             state = apply_decision(state, self._create_approval_decision(proposals))
         next_members = apply_changes(state.configuration, proposals, ()).members
         return Entry(
-            format_version=LEDGER_FORMAT_VERSION,
+            format_version=state.configuration.next_format_version,
             round=state.round + 1,
             parent_hash=state.entry_hash,
             leader=state.next_leader,

@@ -114,7 +114,7 @@ class Study:
         next_members = apply_changes(state.configuration, proposals, claims).members
         excluded_indices = [index for index, key in enumerate(state.members.keys) if key not in merged_keys]
         return Entry(
-            format_version=LEDGER_FORMAT_VERSION,
+            format_version=self.state.configuration.next_format_version,
             round=state.round + 1,
             parent_hash=state.entry_hash,
             leader=state.members[0].key,

@@ -76,7 +76,7 @@ def test_json_round_trip_keeps_the_study_id(training, interval_seconds, predeces
     [
         {"founders": []},
         {"model_hash": "xy"},
-        {"format_version": 6},
+        {"format_version": 7},
         {"tensors": [["weight", "F32"]]},
         {"predecessor": {"study_id": "00", "round": "1", "entry_hash": "00"}},
     ],

@@ -117,7 +117,7 @@ def test_unchanged_update_counts_in_format_2_only(is_secure):
     assert validate_entry(state, replace(entry, format_version=2)).round == 1
     if is_secure:
         # The list was decided before the upgrade, and the entry follows it.
-        assert validate_entry(state, entry).format_version == 5
+        assert validate_entry(state, entry).format_version == 6
 
 
 MATRIX_LAYOUT = ModelLayout([TensorSpec("weight", "F32", (2, 2))])

@@ -22,8 +22,8 @@ def assert_refused(study, entry, message):
 @pytest.mark.parametrize(
     ("fields", "message"),
     [
-        ({"format_version": 6}, "format version 6"),
-        ({"format_version": 1}, "format version 1, after version 5"),
+        ({"format_version": 7}, "format version 7"),
+        ({"format_version": 1}, "format version 1, after version 6"),
         ({"round": 2}, "not the successor"),
         ({"parent_hash": bytes(32)}, "not the successor"),
         ({"leader": NON_MEMBER_KEY}, "leader that is not a member"),

@@ -82,9 +82,9 @@ def test_directory_of_another_study_or_a_later_format_is_refused_and_kept(study,
     with pytest.raises(SwarmLedgerError, match="belongs to the study"):
         load_state(data_path, Study(name="other-study"))
     with contextlib.closing(sqlite3.connect(data_path / DATABASE_NAME)) as connection:
-        connection.executescript(f"PRAGMA user_version = 6; PRAGMA application_id = {APPLICATION_ID_BASE + 6}")
+        connection.executescript(f"PRAGMA user_version = 7; PRAGMA application_id = {APPLICATION_ID_BASE + 7}")
     content = (data_path / DATABASE_NAME).read_bytes()
-    with pytest.raises(SwarmLedgerError, match="format version 6"):
+    with pytest.raises(SwarmLedgerError, match="format version 7"):
         load_state(data_path, study)
     assert (data_path / DATABASE_NAME).read_bytes() == content
 

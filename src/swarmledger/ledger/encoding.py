@@ -15,7 +15,7 @@ import msgspec
 
 from swarmledger.errors import SwarmLedgerError
 
-LEDGER_FORMAT_VERSION = 5
+LEDGER_FORMAT_VERSION = 6
 """The newest format of this release. A study keeps its format until its members upgrade it (spec/upgrades.md)."""
 BASE_FORMAT_VERSION = 5
 """The first format that several releases share. A study of an earlier format moves to it with its next entry."""

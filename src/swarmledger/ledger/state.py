@@ -344,9 +344,9 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
         statistics_round_count=state.statistics_round_count + _is_statistics_round(entry),
     )
     admitted_keys = [item.change.member.key for item in entry.proposals if isinstance(item.change, JoinChange)]
-    command_state = (
-        end_round(next_state, admitted_keys, entry.proposals) if entry.rules.has_commands else CommandState()
-    )
+    # An upgrade's own entry follows the earlier format, also for the rules that end its round.
+    context = dataclasses.replace(next_state, format_version=entry.format_version)
+    command_state = end_round(context, admitted_keys, entry.proposals) if entry.rules.has_commands else CommandState()
     configuration, command_state = apply_evaluator_changes(next_state.configuration, command_state, entry.position)
     return dataclasses.replace(next_state, configuration=configuration, command_state=command_state)
 

@@ -3,6 +3,7 @@
 from typing import Protocol
 
 from swarmledger.ledger.commands.records import CommandState
+from swarmledger.ledger.formats.rules import FormatRules
 from swarmledger.ledger.governance import Change, Configuration
 
 
@@ -11,6 +12,8 @@ class CommandContext(Protocol):
     def study_id(self) -> bytes: ...
     @property
     def round(self) -> int: ...
+    @property
+    def rules(self) -> FormatRules: ...
     @property
     def configuration(self) -> Configuration: ...
     @property

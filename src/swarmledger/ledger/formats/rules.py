@@ -58,6 +58,9 @@ class FormatRules:
         self.has_large_groups = version >= 5
         """Before, the default and the limit of `max_group_size` are 64."""
 
+        self.counts_only_merges = version >= 6
+        """An entry without updates uses up none of `max_rounds`. Before, only an entry of statistics is exempt."""
+
 
 @functools.cache
 def get_format_rules(version: int) -> FormatRules:
