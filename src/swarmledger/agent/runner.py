@@ -19,9 +19,9 @@ from typing import Any
 import psutil
 
 from swarmledger.agent.isolation import NOT_EXECUTABLE_EXIT_CODE, create_isolated_command
-from swarmledger.agent.permission import can_start_trainer, find_prohibition
+from swarmledger.agent.permission import CURRENT_STATES, can_start_trainer, find_prohibition
 from swarmledger.agent.runs import KILL_TIMEOUT_SECONDS, RUN_VARIABLE, Run, RunResult, RunSpecification
-from swarmledger.client.http import ApiConnection
+from swarmledger.client.http import ApiConnection, HttpStatusError
 from swarmledger.client.retry import is_transient
 from swarmledger.code.download import unpack_study_code
 from swarmledger.errors import SwarmLedgerError
@@ -31,9 +31,13 @@ logger = logging.getLogger("swarmledger.runner")
 _POLL_SECONDS = 0.1
 _STATUS_POLL_SECONDS = 1.0
 _CONNECT_TIMEOUT_SECONDS = 60.0
+_LAST_STATUS_TIMEOUT_SECONDS = 15.0
 _PR_SET_CHILD_SUBREAPER = 36
 _MIN_FINISH_TIMEOUT_SECONDS = 30.0
 _FINISH_TIMEOUT_REASON = "its time to score the final model is over"
+_FINISH_REASON = "the study has finished"
+# The errors of GET /v1/status for a deleted study, and for one that has finished before this site's admission.
+_ENDED_STUDY_CODES = "pruned", "finished"
 
 
 class Runner:
@@ -41,13 +45,41 @@ class Runner:
         self._run, self._specification = run, specification
         self._code_hash: str = specification.code["hash"]
         self._stop_reason: str | None = None
-        self._is_unpacked = False
+        self._study_stop_reason: str | None = None
+        """Set if the study's status calls for the stop."""
+        self._is_unpacked = self._has_received_signal = False
         # The command's `python` is this interpreter, unless agent.toml sets PATH.
         search_path = os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])
         defaults = {"PYTHONUNBUFFERED": "1", **os.environ, "PATH": search_path, "PWD": str(run.code_path)}
         self._environment = defaults | specification.environment | {RUN_VARIABLE: str(run.path)}
 
     def run_trainer(self) -> RunResult:
+        """The agent counts a run without a stop request as a crash, so a stop that the study causes records one."""
+        result = self._supervise_trainer()
+        if reason := self._study_stop_reason or (result.exit_code != 0 and self._fetch_study_stop_reason()):
+            with contextlib.suppress(OSError):
+                self._run.request_stop(reason)
+        return result
+
+    def _fetch_study_stop_reason(self) -> str | None:
+        """Read a status from after the run's end, because the trainer may have seen a change before this process."""
+        deadline = time.monotonic() + _LAST_STATUS_TIMEOUT_SECONDS
+        while not (self._has_received_signal or self._run.is_stop_requested) and time.monotonic() < deadline:
+            try:
+                connection = ApiConnection.from_environment(self._environment)
+                status = connection.request_json("GET", "/v1/status", None, _LAST_STATUS_TIMEOUT_SECONDS)
+            except SwarmLedgerError as error:
+                if not is_transient(error):
+                    return str(error) if _has_study_ended(error) else None
+            else:
+                if reason := find_prohibition(status, self._code_hash):
+                    return reason
+                if status["state"] in CURRENT_STATES:
+                    return None if can_start_trainer(status) else _FINISH_REASON
+            time.sleep(_POLL_SECONDS)
+        return None
+
+    def _supervise_trainer(self) -> RunResult:
         for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
             signal.signal(signal_number, self._handle_signal)
         threading.Thread(target=self._follow_study, daemon=True).start()
@@ -93,6 +125,7 @@ class Runner:
         return process.wait()
 
     def _handle_signal(self, signal_number: int, _: object) -> None:
+        self._has_received_signal = True
         self._stop_reason = self._stop_reason or f"the runner has received {signal.Signals(signal_number).name}"
 
     def _find_stop_reason(self) -> str | None:
@@ -104,7 +137,8 @@ class Runner:
         """Runs in a thread, so that an unresponsive peer delays no stop."""
         reason = "an internal error"
         try:
-            reason = self._wait_for_stop_reason(ApiConnection.from_environment(self._environment))
+            connection = ApiConnection.from_environment(self._environment)
+            reason = self._study_stop_reason = self._wait_for_stop_reason(connection)
         except (SwarmLedgerError, OSError) as error:
             reason = str(error)
         finally:
@@ -116,22 +150,19 @@ class Runner:
         while finish_deadline is None or time.monotonic() < finish_deadline:
             try:
                 status = connection.request_json("GET", "/v1/status")
-                if reason := find_prohibition(status, self._code_hash):
-                    # The agent may not have read this status yet, and would count the stop as a crash.
-                    with contextlib.suppress(OSError):
-                        self._run.request_stop(reason)
-                    return reason
-                if reason := self._unpack_code(connection, status):
+                if reason := find_prohibition(status, self._code_hash) or self._unpack_code(connection, status):
                     return reason
                 if status["state"] == "finished" and finish_deadline is None:
                     # The trainer still scores the final model, which takes less than a round.
                     timeout_seconds = max(status["round_interval_seconds"], _MIN_FINISH_TIMEOUT_SECONDS)
                     finish_deadline = time.monotonic() + timeout_seconds
             except SwarmLedgerError as error:
+                if _has_study_ended(error):
+                    return str(error)
                 if not is_transient(error):
                     raise
                 if not self._is_unpacked and time.monotonic() > connect_deadline:
-                    return f"{error}; if the peer is running, check url in agent.toml"
+                    raise SwarmLedgerError(f"{error}; if the peer is running, check url in agent.toml") from error
             time.sleep(_STATUS_POLL_SECONDS)
         return _FINISH_TIMEOUT_REASON
 
@@ -140,11 +171,15 @@ class Runner:
         if self._is_unpacked:
             return None
         if not can_start_trainer(status):
-            return "the study has finished"
+            return _FINISH_REASON
         if status["code"] is not None and status["code"]["hash"] == self._code_hash:
             unpack_study_code(connection, self._specification.code, self._run.code_path)
             self._is_unpacked = True
         return None
+
+
+def _has_study_ended(error: SwarmLedgerError) -> bool:
+    return isinstance(error, HttpStatusError) and error.code in _ENDED_STUDY_CODES
 
 
 def _reap_orphans(process: subprocess.Popen[bytes]) -> None:
