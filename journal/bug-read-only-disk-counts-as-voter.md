@@ -13,3 +13,5 @@
 **Cost.** The members no longer count the models on such a disk as copies. `export` still reads them.
 
 **Test.** `tests/simulator/test_failing_disk.py` fails in all 12 cases without the fix. Three real peers with an aborted ext4 file system under one of them gave the warning at both ends.
+
+**The vote witness.** A member whose `vote_witness` refused writes still counted as a voter, without a warning, because the probe wrote only to the data directory. The probe now repeats the witness's failed rename, under a lock that each vote holds. While that rename is pending, the device's other writes are no sign of life. A hidden probe file was rejected: a full share can refuse it and permit the rename, or the reverse. `test_member_whose_vote_witness_refuses_writes_counts_as_no_voter` was an expected failure, and now also covers a full witness and the recovery.

@@ -2,10 +2,14 @@
 
 import asyncio
 import errno
+import itertools
 import os
+from unittest import mock
 
 import pytest
 
+from swarmledger.peer.view import create_view
+from swarmledger.storage.vote_witness import WitnessDirectory
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     wait_for_full_round,
@@ -13,6 +17,7 @@ from tests.simulator.scenarios import (
     wait_for_phase,
     wait_until,
 )
+from tests.simulator.test_stalled_majority import get_warnings
 
 INTERVAL_SECONDS = 4
 TIMEOUT_SECONDS = 5
@@ -90,3 +95,41 @@ def test_leader_with_a_failed_disk_resigns(offset):
         await wait_for_more_rounds(study, 2)
 
     assert_scenario_passes(run_scenario, 5, max_group_size=2, min_updates=2)
+
+
+@pytest.mark.parametrize("error_code", [errno.EROFS, errno.ENOSPC])
+def test_member_whose_vote_witness_refuses_writes_counts_as_no_voter(tmp_path, monkeypatch, error_code):
+    async def run_scenario(study):
+        def refuse_write(witness, token):
+            raise OSError(error_code, os.strerror(error_code))
+
+        observer, site, _ = study.sites
+        study.set_vote_witness(site, tmp_path)
+        await wait_for_more_rounds(study, 2)
+        monkeypatch.setattr(WitnessDirectory, "advance_record", refuse_write)
+        await asyncio.sleep(60)
+        assert create_view(observer.peer).quorum_margin == 0 and "disk_stalled" in get_warnings(site)
+        monkeypatch.undo()
+        await wait_for_full_round(study)
+        assert create_view(observer.peer).quorum_margin == 1 and "disk_stalled" not in get_warnings(site)
+        incarnation = site.peer.replica.voter.state.incarnation
+        study.set_vote_witness(site, tmp_path)
+        await wait_for_full_round(study)
+        assert site.peer.replica.voter.state.incarnation == incarnation
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("has_pending_write", [False, True])
+def test_writes_of_other_processes_do_not_hide_a_hung_vote_witness(has_pending_write):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        site = study.sites[0]
+        site.disk.get_device_write_count = itertools.count().__next__
+        site.disk.vote_witness = mock.MagicMock(has_pending_write=has_pending_write)
+        site.disk.vote_witness.record_write.return_value.__enter__.return_value = None
+        site.hardware.is_disk_hung = True
+        await asyncio.sleep(6 * TIMEOUT_SECONDS)
+        assert site.peer.is_disk_stalled == has_pending_write
+
+    assert_scenario_passes(run_scenario, 3)

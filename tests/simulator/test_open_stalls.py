@@ -1,7 +1,6 @@
 """Known issues of slow disks, links and trainers, and of returning peers. Each test states the right behavior."""
 
 import asyncio
-import errno
 import hashlib
 
 import pytest
@@ -17,8 +16,7 @@ from swarmledger.peer.published_models import get_published_model, publish_model
 from swarmledger.peer.queries import get_latest_round
 from swarmledger.peer.statistics import wait_for_total
 from swarmledger.peer.submission import submit_update
-from swarmledger.peer.view import create_view, get_peer_state
-from swarmledger.storage.vote_witness import WitnessDirectory
+from swarmledger.peer.view import get_peer_state
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
@@ -30,7 +28,6 @@ from tests.simulator.scenarios import (
 )
 from tests.simulator.test_evaluators import admit_evaluator, retry_request
 from tests.simulator.test_proposal_requests import propose_at_sites, send_request, set_rate, start_joiner
-from tests.simulator.test_stalled_majority import get_warnings
 
 PARAMETER_COUNT = 50_000
 MODEL_BYTES = 4 * PARAMETER_COUNT
@@ -42,22 +39,6 @@ def get_exclusion_reason(study, site):
 
 def set_training_seconds(monkeypatch, get_seconds):
     monkeypatch.setattr(Trainer, "_draw_training_seconds", lambda trainer: get_seconds(trainer._site))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk's probe does not write to the witness")
-def test_member_whose_vote_witness_is_read_only_counts_as_no_voter(tmp_path, monkeypatch):
-    async def run_scenario(study):
-        def refuse_write(witness, token):
-            raise OSError(errno.EROFS, "Read-only file system")
-
-        observer, site, _ = study.sites
-        study.set_vote_witness(site, tmp_path)
-        await wait_for_more_rounds(study, 2)
-        monkeypatch.setattr(WitnessDirectory, "advance_record", refuse_write)
-        await asyncio.sleep(60)
-        assert create_view(observer.peer).quorum_margin == 0 and "disk_stalled" in get_warnings(site)
-
-    assert_scenario_passes(run_scenario, 3)
 
 
 @pytest.mark.slow

@@ -6,7 +6,8 @@ of masked sums. Its status reports the stall instead, and their failure detector
 A long job alone is no evidence, because it may hash a model. It starts a probe, a small write with an fsync. A pending
 probe is no evidence either, because it may queue behind other processes' writes. The disk is stalled once neither the
 probe nor any other write to its device has completed for a timeout. A disk error starts a probe too, which stays
-pending for as long as the disk refuses it.
+pending for as long as the disk refuses it. A probe also completes the last write to the `vote_witness`, without which
+the peer cannot vote.
 
 Some file systems have no counter of their device's writes. So each peer also reports how long its probes wait, and
 probes when another's wait grows: a delay that most members share makes nobody offline. See journal/hung-disks.md.
@@ -72,14 +73,16 @@ class DiskWatchdog:
             return
         self._probe_durations[-1] = now - self._probe_started_at
         write_count = self._disk.get_device_write_count()
-        if write_count != self._device_write_count and not self._is_probe_failing:
+        awaits_witness = self._disk.vote_witness is not None and self._disk.vote_witness.has_pending_write
+        if write_count != self._device_write_count and not (self._is_probe_failing or awaits_witness):
             self._device_write_count = write_count
             self._last_write_at = now
         queue_seconds = queued_bytes / tuning.MIN_DISK_BYTES_PER_SECOND
         max_seconds = tuning.DISK_PROBE_TIMEOUTS * self._detector.timeout_seconds + queue_seconds
         if not self.is_stalled and now - self._last_write_at > max_seconds:
             self.is_stalled = True
-            logger.warning("the data directory has completed no write for %.1f s", now - self._last_write_at)
+            name = "vote_witness" if awaits_witness else "data directory"
+            logger.warning("the %s has completed no write for %.1f s", name, now - self._last_write_at)
 
     @property
     def _probe_interval_seconds(self) -> float:
@@ -107,7 +110,7 @@ class DiskWatchdog:
                 await asyncio.sleep(interval_seconds)
         finally:
             if self.is_stalled:
-                logger.info("the data directory responds again")
+                logger.info("the disk responds again")
             self.is_stalled = self._is_probe_failing = self._has_error = False
             self._probe_started_at = None
             self._probe_job.delay(interval_seconds)
@@ -115,6 +118,8 @@ class DiskWatchdog:
     def _write_probe(self) -> bool:
         """Return False if the disk has failed. The peer handles other errors, such as a full disk, where they occur."""
         try:
+            if self._disk.vote_witness is not None:
+                self._disk.vote_witness.complete_write()
             file = self._disk.open_file(_PROBE_NAME, create=True)
             self._disk.remove_file(_PROBE_NAME)
             file.write(0, b"\0")

@@ -9,10 +9,13 @@ Invariant: a database that has the record's token holds every vote that the site
 """
 
 import contextlib
+import errno
 import logging
 import os
 import shutil
 import tempfile
+import threading
+from collections.abc import Iterator
 from pathlib import Path
 
 from swarmledger.consensus.acceptor import VoterState
@@ -35,11 +38,39 @@ class WitnessTokens(Record, frozen=True):
 
 
 class WitnessDirectory:
-    """`open_record` precedes every other call. One thread at a time may use it."""
+    """`open_record` precedes every other call. After the start, only `record_write` and `complete_write` are called."""
 
     def __init__(self, path: Path) -> None:
         self.path = self._record_path = path
         self._token = self._attempted_token = ""
+        self._pending_token = ""
+        """The database has stored it as `current`, and its rename is running or has failed."""
+        self._lock = threading.Lock()
+
+    @property
+    def has_pending_write(self) -> bool:
+        return bool(self._pending_token)
+
+    @contextlib.contextmanager
+    def record_write(self, token: str) -> Iterator[WitnessTokens]:
+        """Advance the record to `token` after the block, which must store the yielded tokens in the database."""
+        with self._lock:
+            tokens = self.prepare_tokens(token)
+            try:
+                yield tokens
+            except BaseException:
+                # The database may have replaced the pending token.
+                self._pending_token = ""
+                raise
+            self._pending_token = token
+            self._advance_pending_token()
+
+    def complete_write(self) -> None:
+        """Repeat a failed rename, as a start would, or wait for a running one."""
+        if self.has_pending_write:
+            with self._lock:
+                if self.has_pending_write:
+                    self._advance_pending_token()
 
     def open_record(self, record_name: str) -> str:
         """Return the record's token, or "" if there is no record."""
@@ -95,6 +126,14 @@ class WitnessDirectory:
             ) from None
         self._token = token
         sync_directory(self._record_path)
+
+    def _advance_pending_token(self) -> None:
+        """Every error becomes EIO, so that a full witness does not count as a full data directory."""
+        try:
+            self.advance_record(self.prepare_tokens(self._pending_token).current)
+        except OSError as error:
+            raise OSError(errno.EIO, f"cannot write to the vote_witness {self.path}: {error.strerror}") from error
+        self._pending_token = ""
 
 
 def compute_token(voter: VoterState) -> str:

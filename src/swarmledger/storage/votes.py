@@ -139,9 +139,22 @@ def write_voter(
 ) -> None:
     """A start and a vote that changes the members renew the identity, so that every earlier backup is a copy."""
     values = {_VALUE_NAME: StoredVoter(voter), **other_values, _get_sequence_name(voter.incarnation): voter.sequence}
-    vote_witness = None if is_start else disk.vote_witness
-    if vote_witness is not None:
-        values[WITNESS_TOKENS_NAME] = tokens = vote_witness.prepare_tokens(compute_token(voter))
+    if is_start or disk.vote_witness is None:
+        _write_local_state(disk, database, voter, values, entries, is_start=is_start)
+        return
+    with disk.vote_witness.record_write(compute_token(voter)) as tokens:
+        _write_local_state(disk, database, voter, {**values, WITNESS_TOKENS_NAME: tokens}, entries, is_start=False)
+
+
+def _write_local_state(
+    disk: Disk,
+    database: Database,
+    voter: VoterState,
+    values: Mapping[str, object],
+    entries: Sequence[CommittedEntry],
+    *,
+    is_start: bool,
+) -> None:
     if is_start or (voter.accepted_entry is not None and voter.accepted_entry.changes_members):
         index = find_identity_index(disk, database) or 0
         disk.renew_identity(1 - index)
@@ -155,8 +168,6 @@ def write_voter(
     if marker is not None and marker.incarnation == voter.incarnation and marker.sequence < voter.sequence:
         disk.write_site_marker(content)
     disk.write_marker(content)
-    if vote_witness is not None:
-        vote_witness.advance_record(tokens.current)
 
 
 def _list_unknown_markers(disk: Disk, database: Database) -> list[VoteWitness]:

@@ -68,8 +68,8 @@ def check_stalled_disks(view: PeerView) -> Iterator[Alert]:
         yield Alert(
             "disk_stalled",
             f"the disk completes no writes at {format_list(names)}, so rounds exclude or await the site; check "
-            "whether the volume of its data directory is frozen, detached, read-only or failing; the peer resumes by "
-            "itself",
+            "whether the volume of its data directory or its vote_witness is frozen, detached, read-only or failing; "
+            "the peer resumes by itself",
             names,
         )
 
