@@ -146,7 +146,6 @@ def test_printed_steps_in_a_standalone_study_before_and_after_its_finish(tmp_pat
     assert cli.get_json("audit", roots[0], "--without", peers[2].name)["affected_rounds"] == {}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a data set's last study has a successor")
 def test_private_study_continues_from_an_earlier_study_of_its_data_set(create_consortium, cli):  # noqa: F811
     pytest.importorskip("dp_accounting")
     from tests.faults.test_privacy import BUDGET
@@ -163,10 +162,7 @@ def test_private_study_continues_from_an_earlier_study_of_its_data_set(create_co
     result = cli.get_json("audit", options[1], "--without", consortium[2].name) | {"next_step": "successor"}
     next_step = apply_consortium_rules(Site(study[0].path), result)["next_step"]
     exit_code, _, error = cli.invoke(*consortium.list_creation_arguments("third", *options, **settings))
-    assert next_step == ("new_data_set" if exit_code else "successor")
-    if exit_code:
-        assert "holds the budget" in error
-        pytest.fail(error)
+    assert (next_step, exit_code) == ("successor", 0), error
 
 
 def test_printed_steps_keep_the_unaffected_final_model(create_consortium, cli):  # noqa: F811

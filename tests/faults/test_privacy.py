@@ -175,3 +175,27 @@ def test_consortium_continues_a_budget_only_in_a_successor(tmp_path):
             consortium.propose_study("sibling", *options, min_updates=2, privacy=BUDGET)
     finally:
         consortium.close()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_new_model", [False, True])
+def test_next_study_of_a_data_set_inherits_the_last_spending_whatever_its_model(tmp_path, has_new_model):
+    consortium = Consortium(tmp_path, 1)
+    try:
+        consortium.start()
+        options = ()
+        for name in ("first", "second"):
+            consortium.propose_study(name, *options, privacy=BUDGET)
+            (peer,) = consortium.get_study(name)
+            assert take_steps(peer, 3) == 3
+            run_command("study", "finish", peer.path)
+            peer.wait_for_state("finished")
+            options = options or ("--continue-from", peer.path, "--round", 0)
+        with pytest.raises(HarnessError, match="'second' holds the budget"):
+            consortium.propose_study("third", privacy=BUDGET | {"epsilon": 9.0})
+        options = () if has_new_model else options
+        proposal_id = consortium.propose_study("third", *options, privacy=BUDGET)
+        assert consortium.propose_study("third", *options, privacy=BUDGET) == proposal_id
+        assert take_steps(consortium.get_study("third")[0], 100) == MAX_STEP_COUNT - 6
+    finally:
+        consortium.close()

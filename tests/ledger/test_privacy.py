@@ -176,6 +176,18 @@ def test_successor_inherits_the_final_spending_by_name():
             inherit_spending(study.state, replace(genesis, settings=replace(genesis.settings, privacy=budget)))
 
 
+def test_founder_with_a_new_key_and_name_continues_its_account_in_a_consortium():
+    study, consortium = Study(privacy=BUDGET), Study()
+    old, new = study.records[0], study.records[3]
+    reserve_steps(study, 0, 10, 1.0)
+    study.commit_change(SetLifecycle("finish"))
+    consortium.commit_change(ReplaceMember(old.name, old.key, new))
+    genesis = replace(study.genesis, founders=(new, *study.records[1:3]))
+    state = create_initial_state(inherit_spending(study.state, genesis, consortium.history))
+    account = find_account(accounts := state.command_state.privacy_accounts, new.key)
+    assert (len(accounts), account.epsilon, account.other_names) == (3, 1.0, ((old.name, old.key),))
+
+
 def test_consortium_records_one_chain_of_studies_for_each_data_set():
     members = Study().state.members
 

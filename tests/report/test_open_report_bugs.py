@@ -33,7 +33,6 @@ def test_sites_pool_the_curve_of_another_model_after_a_removal(create_cluster):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=RequestError, reason="the contributors are compared by key")
 def test_site_repeats_its_statistic_after_a_key_replacement(create_cluster):
     cluster = create_cluster(3, start_paused=True)
     for peer in cluster:
@@ -44,6 +43,8 @@ def test_site_repeats_its_statistic_after_a_key_replacement(create_cluster):
         run_command("member", "replace", peer.path, new_peer.name, new_peer.path / "member.json")
     new_peer.wait_for_state("paused")
     Client(new_peer.path).submit_statistics("cohort", {"labels": [450, 65]})
+    with pytest.raises(RequestError, match="'labels' is"):
+        Client(new_peer.path).submit_statistics("cohort", {"labels": [450, 65, 1]})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report compares only totals and equal positions")

@@ -76,7 +76,6 @@ def set_address(scenario, machine, address):
     machine.member = replace(machine.member, address=address)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study reads the consortium's addresses at its start")
 def test_new_address_reaches_a_study_whose_other_members_are_outbound_only(run_script):
     async def run_steps(scenario):
         moved, _, *outbound_sites = sites = scenario.operators.members

@@ -50,6 +50,8 @@ _Subject = StudyProposal | StudyRecord | Invitee | None
 class _CreationQuery(msgspec.Struct, forbid_unknown_fields=True):
     draft_sizes: Annotated[str, msgspec.Meta(pattern=r"^[0-9]{1,9}(,[0-9]{1,9})*$")]
     invites_all: bool = True
+    accounts_study_id: Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{64})?\Z")] = ""
+    """The study whose privacy accounts the drafts have, unless that is their predecessor."""
 
 
 class _InvitationBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -63,7 +65,7 @@ async def list_studies(request: web.Request) -> web.Response:
 async def create_studies(request: web.Request) -> web.Response:
     """The body has the drafts, whose sizes are in the query, then any code's archive, and the initial model."""
     supervisor, query = request.app[SUPERVISOR], parse_query(request, _CreationQuery)
-    sizes = list(map(int, query.draft_sizes.split(",")))
+    sizes, accounts_study_id = list(map(int, query.draft_sizes.split(","))), bytes.fromhex(query.accounts_study_id)
     if len(sizes) > MAX_SWEEP_STUDY_COUNT or max(sizes) > MAX_GENESIS_BYTES:
         limits = f"{MAX_SWEEP_STUDY_COUNT} drafts of {MAX_GENESIS_BYTES} bytes"
         raise RequestError("too_large", f"a proposal has {len(sizes)} studies; the limit is {limits}")
@@ -73,7 +75,7 @@ async def create_studies(request: web.Request) -> web.Response:
         drafts = [
             await asyncio.to_thread(parse_draft, await _read_bytes(request, size), consortium_id) for size in sizes
         ]
-        await supervisor.consent.check_proposal(drafts, query.invites_all)
+        await supervisor.consent.check_proposal(drafts, query.invites_all, accounts_study_id)
         archive = await _receive_archive(request, drafts)
         await _receive_model(request, drafts[0], model_path)
     except BaseException as error:
@@ -84,7 +86,9 @@ async def create_studies(request: web.Request) -> web.Response:
 
     async def propose_studies() -> dict[str, Any]:
         try:
-            proposal_id = await supervisor.consent.propose_studies(drafts, query.invites_all, model_path, archive)
+            proposal_id = await supervisor.consent.propose_studies(
+                drafts, query.invites_all, model_path, archive, accounts_study_id
+            )
         finally:
             await asyncio.to_thread(model_path.unlink)
         return await _describe_approval(supervisor, proposal_id) | {"studies": [draft.name for draft in drafts]}

@@ -63,7 +63,6 @@ _POLL_SECONDS = 1.0
 _START_POLL_SECONDS = 0.1
 _START_TIMEOUT_SECONDS = 20.0
 _RESTART_DELAY_RANGE_SECONDS = 1.0, 60.0
-_MAX_SEED_COUNT = 8
 _MODEL_TIMEOUT_SECONDS = 10.0
 _MODEL_POLL_SECONDS = 0.1
 
@@ -341,7 +340,7 @@ class StudyRunner:
         site, host, root = self.site, self._host, self._root
         disk, is_restored = await asyncio.to_thread(self._open_directory)
         await self._copy_initial_model(disk)
-        async with host.run_peer(site, is_restored=is_restored, disk=disk, seeds=self._list_seeds()) as hosted:
+        async with host.run_peer(site, is_restored=is_restored, disk=disk, seeds=()) as hosted:
             peer = hosted.peer
             peer.check_secure_switch = functools.partial(
                 check_late_secure_aggregation, site, peer.history, self._find_history
@@ -431,13 +430,6 @@ class StudyRunner:
             if peer is not None and peer.history.state.round == 0 and peer.data.catch_up.is_progressing:
                 progressed_at = self._root.now
             await asyncio.sleep(_MODEL_POLL_SECONDS)
-
-    def _list_seeds(self) -> list[str]:
-        """The founders may have left or moved, and the consortium's ledger has the current addresses."""
-        found, root = self.find_study(), self._root
-        keys = [consent.key for consent in found[0].consents if consent.key != root.key] if found else []
-        keys.sort(key=lambda key: key not in root.replica.detector.online)
-        return list(filter(None, map(root.pending.get_address, keys)))[:_MAX_SEED_COUNT]
 
     async def _scrub_copies(self, peer: Peer) -> None:
         while True:

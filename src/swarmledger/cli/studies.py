@@ -25,6 +25,7 @@ from swarmledger.ledger.members import INCARNATION_SIZE, Member, normalize_name
 from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.settings import StudySettings, check_best_mode, update_settings
 from swarmledger.ledger.shared_files import FileId
+from swarmledger.ledger.state import StudyState
 from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.text import format_list
 
@@ -66,7 +67,7 @@ def create_study(
     from swarmledger.site.model_file import ModelFile
     from swarmledger.site.reader import SiteReader
     from swarmledger.site.study_file import read_study_settings
-    from swarmledger.site.successor import check_default_invitation, inherit_spending
+    from swarmledger.site.successor import check_default_invitation, inherit_data_set_spending
 
     if (continue_from is None) != (round_number is None):
         raise click.UsageError("--continue-from and --round must be passed together")
@@ -84,6 +85,15 @@ def create_study(
         replace(member, incarnation=bytes(INCARNATION_SIZE)) for member in _select_members(members, member_names)
     ]
     changes: list[str] = []
+    predecessor_state: StudyState | None = None
+    accounts_state: StudyState | None = None
+
+    def inherit_spending(genesis: Genesis) -> Genesis:
+        nonlocal accounts_state
+        genesis, source = inherit_data_set_spending(site, genesis, predecessor_state)
+        accounts_state = accounts_state if source is predecessor_state else source
+        return genesis
+
     if continue_from is not None and round_number is not None:
         with SiteReader(Site(continue_from)) as reader:
             print_fork_notice(reader)
@@ -91,7 +101,8 @@ def create_study(
             geneses = [
                 create_genesis(settings, invited, layout, digest, predecessor, version) for settings in settings_list
             ]
-            geneses = [inherit_spending(reader.history.state, genesis) for genesis in geneses]
+            predecessor_state = reader.history.state
+            geneses = [inherit_spending(genesis) for genesis in geneses]
             if member_names is None:
                 check_default_invitation(site, reader.history)
             for genesis in geneses:
@@ -104,12 +115,15 @@ def create_study(
         check_complete_checkpoint(model_path)
         layout, digest = hash_model_file(model_path)
         geneses = [create_genesis(settings, invited, layout, digest, None, version) for settings in settings_list]
+        geneses = [inherit_spending(genesis) for genesis in geneses]
         blocks = ModelFile(model_path).iterate_canonical_blocks()
     else:
         raise click.UsageError("pass --model with the initial model")
     drafts = [encode_genesis(_create_template(genesis, consortium_id)) for genesis in _fix_first_sums(site, geneses)]
     model_parts = itertools.chain([archive, layout.header], blocks)
-    response = _post_drafts(site_directory, drafts, member_names is None, model_parts, len(archive) + layout.file_size)
+    query = {"invites_all": json.dumps(member_names is None)}
+    query |= {"accounts_study_id": accounts_state.study_id.hex()} if accounts_state else {}
+    response = _post_drafts(site_directory, drafts, query, model_parts, len(archive) + layout.file_size)
     for code, name in {item.code: item.name for item in settings_list if item.code}.items():
         ApprovalStore(site).approve_code(code, archive, name)
     changes = list(dict.fromkeys(changes))
@@ -117,6 +131,8 @@ def create_study(
     if not as_json:
         if changes:
             print_line(f"The successor changes {'; '.join(changes)}.")
+        if accounts_state:
+            print_line(f"Each site's privacy spending continues from the study {accounts_state.settings.name}.")
         for name in response["studies"]:
             print_line(f"This site's directory of the study is {site.studies_path / name}")
 
@@ -262,10 +278,10 @@ def _create_template(genesis: Genesis, consortium_id: bytes) -> Genesis:
 
 
 def _post_drafts(
-    site_directory: Path, drafts: list[bytes], invites_all: bool, model_parts: Iterable[bytes], model_bytes: int
+    site_directory: Path, drafts: list[bytes], query: dict[str, str], model_parts: Iterable[bytes], model_bytes: int
 ) -> Any:
     connection = ApiConnection.from_site(site_directory)
-    query = {"draft_sizes": ",".join(str(len(draft)) for draft in drafts), "invites_all": json.dumps(invites_all)}
+    query = {"draft_sizes": ",".join(str(len(draft)) for draft in drafts)} | query
     headers = {"Content-Length": str(sum(map(len, drafts)) + model_bytes)}
     with show_progress("Storing the model", model_bytes) as advance:
 

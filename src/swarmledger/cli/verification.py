@@ -116,8 +116,6 @@ def _print_model_without(result: dict[str, Any], as_json: bool) -> None:
         "successor": f"No revert can reach this model. Found a successor with `--continue-from {arguments}{members}`.",
         "new_model": "A successor of this model could reveal a masked update, because another study has started from "
         f"it with other sites. Found a study from a newly initialized model, with `--model NEW_MODEL{members}`.",
-        "new_data_set": "The consortium accepts no successor of this model, and no other study of its "
-        "privacy.data_set. Only records that no study has used can train further, under another privacy.data_set.",
     }
     print_line(advice[result["next_step"]])
 

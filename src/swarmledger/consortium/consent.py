@@ -83,7 +83,7 @@ class StudyConsent:
         self._host_study = host_study
         self._read_first_sum = read_first_sum
 
-    async def check_proposal(self, drafts: Sequence[Draft], invites_all: bool) -> None:
+    async def check_proposal(self, drafts: Sequence[Draft], invites_all: bool, accounts_study_id: bytes = b"") -> None:
         """Refuse what can be refused before the model's upload."""
         require_membership(self._root)
         require_quorum(self._root)
@@ -96,17 +96,22 @@ class StudyConsent:
         await self._withdraw_lost_proposal(names)
         if await self._find_repeated_proposal(drafts, invites_all) is None:
             self._check_members(drafts[0])
-            self._check_data_sets(drafts)
+            self._check_data_sets(drafts, accounts_study_id)
             await asyncio.to_thread(self._budget.check_new_studies, [draft.template for draft in drafts])
 
     async def propose_studies(
-        self, drafts: Sequence[Draft], invites_all: bool, model_path: Path, archive: bytes
+        self,
+        drafts: Sequence[Draft],
+        invites_all: bool,
+        model_path: Path,
+        archive: bytes,
+        accounts_study_id: bytes = b"",
     ) -> bytes:
         """Return the proposal's ID. The repetition of a request approves the same one, and supplies lost files."""
         root = self._root
         async with self.lock:
             await commit_barrier(root)
-            await self.check_proposal(drafts, invites_all)
+            await self.check_proposal(drafts, invites_all, accounts_study_id)
             if (proposal := await self._find_repeated_proposal(drafts, invites_all)) is not None:
                 await self._approve_proposal(proposal)
                 for study, draft in zip(proposal.studies, drafts, strict=True):
@@ -139,11 +144,11 @@ class StudyConsent:
                 invited_keys,
                 min_founder_count,
                 tuple(incarnations),
-                list_data_set_claims(drafts),
+                list_data_set_claims(drafts, accounts_study_id),
             )
             await submit_operation(root, operation)
             if rules.find_proposal(get_catalog(root), proposal_id := rules.compute_creation_id(draft_hashes)) is None:
-                self._check_data_sets(drafts)
+                self._check_data_sets(drafts, accounts_study_id)
                 raise RequestError("invalid_proposal", f"another site has just proposed {format_list(study_names)}")
             return proposal_id
 
@@ -185,8 +190,9 @@ class StudyConsent:
             names = format_list([study.name for study in proposal.studies])
             raise RequestError("not_member", f"{self._root.config.name!r} is not invited to {names}")
 
-    def _check_data_sets(self, drafts: Sequence[Draft]) -> None:
-        if conflict := rules.find_data_set_conflict(get_catalog(self._root), list_data_set_claims(drafts)):
+    def _check_data_sets(self, drafts: Sequence[Draft], accounts_study_id: bytes) -> None:
+        claims = list_data_set_claims(drafts, accounts_study_id)
+        if conflict := rules.find_data_set_conflict(get_catalog(self._root), claims):
             raise RequestError("invalid_proposal", conflict)
 
     def _check_members(self, draft: Draft) -> None:

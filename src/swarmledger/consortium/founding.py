@@ -39,13 +39,16 @@ def parse_draft(content: bytes, consortium_id: bytes) -> Draft:
     return Draft(content, template)
 
 
-def list_data_set_claims(drafts: Sequence[Draft]) -> tuple[DataSetClaim, ...]:
-    """Return none if no study has a privacy budget."""
+def list_data_set_claims(drafts: Sequence[Draft], accounts_study_id: bytes = b"") -> tuple[DataSetClaim, ...]:
+    """Return none if no study has a privacy budget.
+
+    The drafts have the privacy accounts of the study `accounts_study_id`, which is by default their predecessor.
+    """
     claims = []
     for template in (draft.template for draft in drafts):
         budget, predecessor_id = (
             template.settings.privacy,
-            template.predecessor.study_id if template.predecessor else b"",
+            accounts_study_id or (template.predecessor.study_id if template.predecessor else b""),
         )
         claims.append(DataSetClaim(hash_value(budget.data_set), predecessor_id) if budget else DataSetClaim())
     return tuple(claims) if any(claim.data_set_hash for claim in claims) else ()

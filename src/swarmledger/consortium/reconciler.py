@@ -45,6 +45,7 @@ from swarmledger.protocol.requests import AdmissionState
 from swarmledger.text import format_list
 
 _POLL_SECONDS = 0.5
+_MAX_SEED_COUNT = 8
 
 
 class _PlannedCommand(NamedTuple):
@@ -100,6 +101,12 @@ class MemberReconciler(ConsortiumView):
                 "recovering", "this peer is fetching the consortium's entries with the site's other keys"
             )
         return find_site_keys(history, key)
+
+    def list_seeds(self) -> list[str]:
+        found, root = self._find_study(), self._root
+        keys = [consent.key for consent in found[0].consents if consent.key != root.key] if found else []
+        keys.sort(key=lambda key: key not in root.replica.detector.online)
+        return list(filter(None, map(root.pending.get_address, keys)))[:_MAX_SEED_COUNT]
 
     def check_request(self, change: Change) -> None:
         if isinstance(change, RemoveMember) and not change.follows_consortium and (found := self._find_study()):

@@ -7,9 +7,6 @@ from msgspec.structs import replace
 
 from swarmledger.consortium.first_sums import find_first_sum_keys, list_related_paths, read_first_sum
 from swarmledger.errors import RequestError
-from swarmledger.ledger.commands.studies import find_data_set_conflict
-from swarmledger.ledger.commands.study_records import DataSetClaim
-from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.members import MemberSet
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
@@ -21,13 +18,9 @@ def apply_consortium_rules(site: Site, result: dict[str, Any]) -> dict[str, Any]
         return result
     root = Site(site.root_path)
     with SiteReader(root) as root_reader, SiteReader(site) as reader:
-        catalog, members = root_reader.studies, root_reader.history.state.members
+        members = root_reader.history.state.members
         settings = reader.history.state.settings
     names = _select_first_sum_members(root, members, settings.secure_aggregation, result)
-    if (budget := settings.privacy) is not None:
-        claim = DataSetClaim(hash_value(budget.data_set), bytes.fromhex(result["study_id"]))
-        if names is None or find_data_set_conflict(catalog, [claim]):
-            return result | {"next_step": "new_data_set"}
     return result | ({"next_step": "new_model"} if names is None else {"successor_members": names})
 
 

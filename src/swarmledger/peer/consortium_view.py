@@ -32,6 +32,10 @@ class ConsortiumView:
         """Return all keys of the site of `key`. Raises RequestError while they are unknown."""
         return {key}
 
+    def list_seeds(self) -> list[str]:
+        """Return the consortium's current addresses of a few participants, which the study's ledger may lack."""
+        return []
+
     def check_request(self, change: Change) -> None:
         """Raise RequestError if the automatic approvals would undo an operator's request of `change`."""
 

@@ -31,10 +31,11 @@ class LinkMaintenance:
         health: LinkHealth,
         config: PeerConfig,
         get_time: Callable[[], float],
+        list_consortium_seeds: Callable[[], list[str]],
     ) -> None:
         self._key, self._history, self._pending, self._replica = key, history, pending, replica
         self._links, self._dialer, self._rpc, self._health = links, dialer, rpc, health
-        self._config, self._get_time = config, get_time
+        self._config, self._get_time, self._list_consortium_seeds = config, get_time, list_consortium_seeds
         self.maintained_at = -math.inf
         self._stepped_at = math.inf
 
@@ -110,5 +111,6 @@ class LinkMaintenance:
         slow_keys = self._health.list_slow_keys()
         delayed_keys = detector.delayed_keys.union(slow_keys if len(slow_keys) == 1 else ())
         links.set_late_keys(detector.suspected_keys, detector.unreachable_keys, delayed_keys)
-        seeds = () if quorum.has_quorum and quorum.is_recovered else self._config.seeds
+        needs_seeds = not (quorum.has_quorum and quorum.is_recovered)
+        seeds = (*self._list_consortium_seeds(), *self._config.seeds) if needs_seeds else ()
         self._dialer.maintain_links(self.get_neighbors(), seeds, detector.timeout_seconds / 2)

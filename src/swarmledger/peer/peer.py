@@ -211,6 +211,7 @@ class Peer:
             self.data.health,
             config,
             context.get_time,
+            lambda: self.consortium.list_seeds(),
         )
         self.get_neighbors = self._link_maintenance.get_neighbors
         self.code_prohibitions: Mapping[StudyCode, str | None] = {}

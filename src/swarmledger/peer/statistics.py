@@ -28,6 +28,7 @@ from swarmledger.ledger.commands.statistics import (
 )
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.members import MemberSet, normalize_name
+from swarmledger.ledger.signing import Key
 from swarmledger.ledger.statistics import ArrayValues, Layout, check_name, create_layout, encode_arrays
 from swarmledger.masking.statistics import compute_digest, mask_payload
 from swarmledger.peer.peer import Peer
@@ -95,8 +96,12 @@ async def _create_operation(
         selection = b"" if member_names is None else _select_members(state.members, member_names)
         definition = Definition(layout, peer.runtime.create_token(SALT_SIZE), hash_value(state.members.keys), selection)
         statistic = create_statistic(state, state.command_state.statistics, name, definition)
-    _check_contributors(peer, statistic, member_names)
+    contributor_key = await _find_contributor_key(peer, statistic)
+    _check_contributors(peer, statistic, contributor_key, member_names)
     _check_same_layout(statistic, layout)
+    if contributor_key != peer.key:
+        # Only that key can compute the digest, so the values cannot be compared.
+        return statistic
     payload = await peer.runtime.run_blocking(lambda: encode_arrays(layout, arrays, len(statistic.keys)))
     index, digest = statistic.keys.index(peer.key), compute_digest(peer.signer, statistic, payload)
     if not statistic.digests[index]:
@@ -113,6 +118,17 @@ async def _create_operation(
         return statistic
     masked = await peer.runtime.run_blocking(lambda: mask_payload(peer.signer, state.study_id, statistic, payload))
     return AddStatistic(name, masked)
+
+
+async def _find_contributor_key(peer: Peer, statistic: Statistic) -> Key:
+    """Return the former key under which this site has submitted to `statistic`, or else its current key."""
+    members, flags = peer.history.state.members, zip(statistic.keys, statistic.added_flags, strict=True)
+    former_keys = [key for key, is_added in flags if is_added and key not in members]
+    if peer.key in statistic.keys or not former_keys:
+        return peer.key
+    await require_history(peer, 0)
+    get_site_id = peer.history.scoreboard.index.sites.get_site_id
+    return next((key for key in former_keys if get_site_id(key) == get_site_id(peer.key)), peer.key)
 
 
 async def _check_site_differences(peer: Peer, statistic: Statistic) -> None:
@@ -178,12 +194,12 @@ def _select_members(members: MemberSet, names: set[str]) -> bytes:
     return sum(1 << indices[name] for name in names).to_bytes(-(-len(members) // 8), "little")
 
 
-def _check_contributors(peer: Peer, statistic: Statistic, member_names: set[str] | None) -> None:
+def _check_contributors(peer: Peer, statistic: Statistic, key: Key, member_names: set[str] | None) -> None:
     """A site's values enter a total of selected sites only if its own request names them."""
     subject, names = f"the statistic {statistic.name!r}", format_list(statistic.member_names)
     if statistic.failure is not None:
         raise RequestError("abandoned", describe_missing_total(statistic, statistic.name))
-    if peer.key not in statistic.keys:
+    if key not in statistic.keys:
         raise LedgerError(f"this key of {peer.config.name!r} is not among the fixed contributors of {subject}: {names}")
     if statistic.definition.selection if member_names is None else member_names != set(statistic.member_names):
         raise LedgerError(f"the first submission fixed the contributors of {subject}, so members must be: {names}")

@@ -1,5 +1,6 @@
 """Compares a successor's study.toml with the settings that the members of its predecessor last agreed on."""
 
+import itertools
 import json
 import shlex
 from collections.abc import Iterable
@@ -10,14 +11,20 @@ import msgspec
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.code import remove_signature
 from swarmledger.ledger.commands.privacy import open_accounts
+from swarmledger.ledger.commands.privacy_records import PrivacyAccounts
+from swarmledger.ledger.commands.studies import iterate_studies
+from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.history import History
+from swarmledger.ledger.members import Member
 from swarmledger.ledger.settings import StudySettings, flatten_table
+from swarmledger.ledger.signing import Key
 from swarmledger.ledger.site_keys import find_site_keys
 from swarmledger.ledger.state import StudyState
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
+from swarmledger.site.studies import has_genesis
 from swarmledger.text import format_list
 
 
@@ -65,8 +72,11 @@ def describe_missing_consent(history: History, successor: StudyState) -> str | N
     return f"unmasked updates of {format_list(names)}, who did not approve turning secure_aggregation off"
 
 
-def inherit_spending(latest: StudyState, successor: Genesis) -> Genesis:
-    """Return `successor` with the privacy accounts of its predecessor. No option overrides these refusals."""
+def inherit_spending(latest: StudyState, successor: Genesis, consortium: History | None = None) -> Genesis:
+    """Return `successor` with the privacy accounts of `latest`. No option overrides these refusals.
+
+    The complete ledger of their `consortium` links a founder with a new key and name to its account.
+    """
     if (budget := latest.settings.privacy) != successor.settings.privacy:
         expected = "no [privacy]" if budget is None else f"[privacy] with {msgspec.json.encode(budget).decode()}"
         raise SwarmLedgerError(f"a successor has its predecessor's privacy budget, so study.toml needs {expected}")
@@ -80,6 +90,9 @@ def inherit_spending(latest: StudyState, successor: Genesis) -> Genesis:
     inherited = tuple(
         msgspec.structs.replace(account, runs=(), changed_round=0) for account in latest.command_state.privacy_accounts
     )
+    if consortium is not None:
+        for founder in successor.founders:
+            inherited = _link_account(inherited, founder, find_site_keys(consortium, founder.key))
     accounts, keys = open_accounts(inherited, successor.founders), {founder.key for founder in successor.founders}
     absent_names = [account.member_name for account in accounts if account.totals and keys.isdisjoint(account.keys)]
     if absent_names and (new_names := [account.member_name for account in accounts[len(inherited) :]]):
@@ -88,6 +101,47 @@ def inherit_spending(latest: StudyState, successor: Genesis) -> Genesis:
             f"{format_list(absent_names)}; a site keeps its name in a successor, and a new site can join it later"
         )
     return msgspec.structs.replace(successor, privacy_accounts=inherited)
+
+
+def _link_account(accounts: PrivacyAccounts, founder: Member, site_keys: set[Key]) -> PrivacyAccounts:
+    """An account's last key is that of its `member_name`, so the founder's key becomes the first."""
+    if len(open_accounts(accounts, [founder])) == len(accounts):
+        return accounts
+    linked = next((account for account in accounts if not site_keys.isdisjoint(account.keys)), None)
+    return tuple(
+        msgspec.structs.replace(account, keys=(founder.key, *account.keys)) if account is linked else account
+        for account in accounts
+    )
+
+
+def inherit_data_set_spending(
+    site: Site, genesis: Genesis, predecessor: StudyState | None
+) -> tuple[Genesis, StudyState | None]:
+    """Return `genesis` with the accounts of its data set's last study in the consortium of `site`, and that study.
+
+    Its model may be a new one, or that of an earlier study of the data set, whose spending the last one includes.
+    """
+    budget, source = genesis.settings.privacy, predecessor
+    with SiteReader(site) as reader:
+        consortium = reader.history if reader.history.is_complete else None
+        # The request may repeat that of a study which is proposed already.
+        records = (study for _, _, study in iterate_studies(reader.studies))
+        earlier = itertools.takewhile(lambda study: study.name != genesis.settings.name, records)
+        chain = [study for study in earlier if budget and study.data_set_hash == hash_value(budget.data_set)]
+    if chain and (predecessor is None or any(study.study_id == predecessor.study_id for study in chain[:-1])):
+        if has_genesis(path := site.studies_path / chain[-1].name):
+            with SiteReader(Site(path)) as reader:
+                if (state := reader.history.state).is_finished and state.study_id == chain[-1].study_id:
+                    source = state
+    if source is None:
+        return genesis, None
+    try:
+        return inherit_spending(source, genesis, consortium), source
+    except SwarmLedgerError as error:
+        if source is predecessor:
+            raise
+        message = f"the study {source.settings.name!r} holds the budget of this privacy.data_set, and {error}"
+        raise SwarmLedgerError(message) from None
 
 
 def check_default_invitation(site: Site, predecessor: History) -> None:

@@ -112,8 +112,8 @@ def find_data_set_conflict(catalog: Catalog, claims: Sequence[DataSetClaim]) -> 
         study = last_studies.get(claim.data_set_hash)
         if study is not None and not (study.study_id and study.study_id == claim.predecessor_id):
             return (
-                f"the study {study.name!r} holds the budget of this privacy.data_set; finish it and pass it to "
-                "--continue-from, or set another privacy.data_set if no site uses a record in both studies"
+                f"the study {study.name!r} holds the budget of this privacy.data_set; finish it and repeat this at "
+                "one of its members, or set another privacy.data_set if no site uses a record in both studies"
             )
     return None
 
