@@ -1,8 +1,9 @@
 """Lists, quantities and changes as text for operators, and the escaping that keeps users' text on one line."""
 
+import itertools
 import json
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 _MAX_LISTED_COUNT = 8
@@ -27,6 +28,13 @@ def format_list(values: Sequence[object]) -> str:
     return f"{text} and {len(values) - _MAX_LISTED_COUNT} more" if len(values) > _MAX_LISTED_COUNT else text
 
 
+def format_ranges(numbers: Iterable[int]) -> list[str]:
+    """Return texts such as "3-7" and "9" for ascending `numbers`."""
+    groups = itertools.groupby(enumerate(numbers), lambda pair: pair[1] - pair[0])
+    runs = ([number for _, number in pairs] for _, pairs in groups)
+    return [f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs]
+
+
 def format_change(change: Mapping[str, Any]) -> str:
     """Format the result of `views.describe_change`."""
     if change["type"] == "set":
@@ -39,6 +47,8 @@ def format_change(change: Mapping[str, Any]) -> str:
         return "set " + " ".join(f"{key}={text}" for key, text in texts.items())
     if change["type"] == "revert":
         return f"revert to round {change['round']}"
+    if change["type"] == "drop":
+        return f"drop the models of the rounds {' '.join(format_ranges(change['rounds']))}"
     if change["type"] == "create_study":
         return f"create {format_list(change['names'])}, proposed by {change['proposer']}"
     if change["type"] == "invite_member":

@@ -314,8 +314,10 @@ MAX_DECISION_BROADCAST_BYTES = MIB
 MIN_DECISION_BYTES_PER_MEMBER = 512
 # Bounds the size of an entry, which repeats its round's decisions. See `replica/command_limits.py`.
 MAX_ROUND_COMMAND_BYTES = 8 * MIB
-# No entry repeats the decisions after the finish, so only memory limits them and their certificates.
+# In format 5, no entry repeats the decisions after the finish, so only memory limits them and their certificates.
 MAX_STORED_DECISION_BYTES = 256 * MIB
+# The entry that upgrades such a study does, and a new disk gets that entry in one frame.
+MAX_UPGRADED_DECISION_BYTES = 96 * MIB
 # Beyond those limits, each member has an equal share of this for the commands that add no data.
 CONTROL_COMMAND_BYTES = 32 * MIB
 MAX_FINISHED_SITE_COMMAND_COUNT = 2048

@@ -126,7 +126,7 @@ def test_inapplicable_change_is_refused(change, message):
 
 
 def test_last_member_cannot_leave_and_nothing_follows_finish():
-    study = Study(1)
+    study = Study(1, format_version=5)
     with pytest.raises(LedgerError, match="last member"):
         study.commit_change(RemoveMember("site-0", study.keys[0]))
     study.commit_change(SetLifecycle("finish"))

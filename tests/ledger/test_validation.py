@@ -89,7 +89,7 @@ def test_model_changes_only_by_a_permitted_merge():
 
 
 def test_no_entry_follows_max_rounds():
-    study = Study(max_rounds=1)
+    study = Study(format_version=5, max_rounds=1)
     study.commit_entry(study.create_entry())
     assert_refused(study, study.create_entry(), "finished with round 1")
 

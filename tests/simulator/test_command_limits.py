@@ -91,7 +91,9 @@ def test_score_that_waits_for_the_entry_does_not_delay_an_approval():
 @pytest.mark.parametrize(
     ("name", "limit"), [("MAX_FINISHED_SITE_COMMAND_COUNT", 4), ("MAX_STORED_DECISION_BYTES", 2000)]
 )
-def test_limit_of_a_finished_study_blocks_no_approval_address_or_new_disk(name, limit):
+def test_limit_of_a_finished_study_blocks_no_approval_address_or_new_disk(name, limit, monkeypatch):
+    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", 5)
+
     async def set_address(peer):
         await peer.commands.submit_command(lambda _: SetAddress(peer.config.address))
 

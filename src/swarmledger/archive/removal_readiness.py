@@ -107,7 +107,7 @@ class RemovalReadiness:
         if self.acceptance_times:
             self._end_acceptances(pending)
         # A copy includes its entry, so the rounds that a checkpoint has skipped cannot be verified yet.
-        approved = pending.approved if self._history.is_complete and not self._history.state.is_finished else {}
+        approved = pending.applicable if self._history.is_complete else {}
         self._removals = {
             proposal_id: proposal.change
             for proposal_id, proposal in approved.items()

@@ -18,6 +18,7 @@ from swarmledger.ledger.governance import (
     SetFormatVersion,
     SetSettings,
     SignedApprovals,
+    list_dropped_rounds,
 )
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.masking_keys import MaskingKeys
@@ -221,7 +222,8 @@ class Entry(Record, frozen=True):
         changes = [proposal.change for proposal in self.proposals]
         names = [name for change in changes if isinstance(change, SetSettings) for name in change.values]
         keeps_model = self.round > 1 and not self.updates and not any(isinstance(change, Revert) for change in changes)
-        return self.changes_members or not keeps_model or not any(name.startswith("retention") for name in names)
+        frees_space = any(name.startswith("retention") for name in names) or bool(list_dropped_rounds(self.proposals))
+        return self.changes_members or not keeps_model or not frees_space
 
 
 class Ballot(Record, frozen=True, order=True):

@@ -75,6 +75,12 @@ class SetFormatVersion(Record, frozen=True, tag="set_format_version"):
     excludes_outdated: bool = False
 
 
+class DropModels(Record, frozen=True, tag="drop_models"):
+    """Ends the retention of the models of `rounds`, which are ascending. No entry drops its own model."""
+
+    rounds: tuple[int, ...]
+
+
 LIFECYCLE_ACTIONS = ("pause", "resume", "finish")
 # An evaluator connects to each member of one group.
 MAX_EVALUATOR_COUNT = 32
@@ -82,7 +88,7 @@ MAX_EVALUATOR_COUNT = 32
 JoinChange = AddMember | ReplaceMember
 MembershipChange = AddMember | ReplaceMember | RemoveMember
 EvaluatorChange = AddEvaluator | RemoveEvaluator
-Change = MembershipChange | EvaluatorChange | SetSettings | SetLifecycle | Revert | SetFormatVersion
+Change = MembershipChange | EvaluatorChange | SetSettings | SetLifecycle | Revert | SetFormatVersion | DropModels
 
 
 class Proposal(Record, frozen=True):
@@ -153,6 +159,18 @@ class Configuration:
         record = self.members.get_member(key) if key in self.members else self.evaluators_by_key.get(key)
         return None if record is None else record.name
 
+    def is_closing_change(self, change: Change) -> bool:
+        """Return whether an entry after the finish may apply `change`. Only a site that was a member can join then."""
+        if isinstance(change, SetFormatVersion):
+            return get_format_rules(change.format_version).has_closing_entries
+        if not get_format_rules(self.next_format_version).has_closing_entries:
+            return False
+        if isinstance(change, AddMember):
+            return bool(change.site_id or self.get_key_generation(change.member.key))
+        if isinstance(change, SetSettings):
+            return all(key.partition(".")[0] == "retention" for key in change.values)
+        return isinstance(change, RemoveMember | ReplaceMember | DropModels)
+
     def get_generation(self, change: Change) -> int:
         counter_names = (change, *_iterate_counter_names(change, is_raised=False))
         return sum(self.generations.get(hash_value(name), 0) for name in counter_names)
@@ -193,6 +211,8 @@ def _iterate_counter_names(change: Change, *, is_raised: bool) -> Iterator[tuple
         yield "study", "model" if isinstance(change, Revert) else "lifecycle"
     if isinstance(change, SetFormatVersion):
         yield "study", "format"
+    if isinstance(change, DropModels):
+        yield "dropped_models", hash_value(change)
 
 
 def compute_proposal_id(study_id: bytes, proposal: Proposal) -> bytes:
@@ -201,6 +221,10 @@ def compute_proposal_id(study_id: bytes, proposal: Proposal) -> bytes:
 
 def find_revert(proposals: Iterable[Proposal]) -> Revert | None:
     return next((proposal.change for proposal in proposals if isinstance(proposal.change, Revert)), None)
+
+
+def list_dropped_rounds(proposals: Iterable[Proposal]) -> list[int]:
+    return [number for item in proposals if isinstance(item.change, DropModels) for number in item.change.rounds]
 
 
 def index_approvals(approval_records: Iterable[SignedApprovals]) -> dict[bytes, set[Key]]:
@@ -237,6 +261,8 @@ def apply_proposal(
     is_repeated = configuration.find_applied_generation(change) == proposal.generation
     if is_repeated or proposal.generation != base.get_generation(change):
         raise LedgerError(f"proposal generation {proposal.generation} is not the current one")
+    if configuration.is_finished and not base.is_finished:
+        raise LedgerError("the study is finished")
     next_configuration = apply_change(configuration, change, base.next_format_version)
     if not proposal.is_deliberate:
         check_difference(base, change, base.next_format_version)
@@ -250,9 +276,11 @@ def apply_change(configuration: Configuration, change: Change, format_version: i
     """Return the configuration after `change`, with the same `generations`. `format_version` is that of its entry."""
     if isinstance(change, EvaluatorChange):
         return dataclasses.replace(configuration, evaluators=_change_evaluators(configuration, change))
-    if configuration.is_finished:
+    if configuration.is_finished and not configuration.is_closing_change(change):
         raise LedgerError("the study is finished")
-    if isinstance(change, Revert):
+    if isinstance(change, DropModels):
+        _check_drop(change, format_version or configuration.next_format_version)
+    if isinstance(change, Revert | DropModels):
         return configuration
     if isinstance(change, SetLifecycle):
         return _apply_lifecycle(configuration, change.action)
@@ -271,7 +299,15 @@ def apply_change(configuration: Configuration, change: Change, format_version: i
         if isinstance(change, JoinChange):
             _check_distinct(change.member, configuration.evaluators, "evaluator")
         apply_membership_change(members, change)
-    return dataclasses.replace(configuration, settings=settings, members=create_member_set(members, settings))
+    member_set = create_member_set(members, settings, is_finished=configuration.is_finished)
+    return dataclasses.replace(configuration, settings=settings, members=member_set)
+
+
+def _check_drop(change: DropModels, format_version: int) -> None:
+    if not get_format_rules(format_version).has_model_drops:
+        raise LedgerError(f"ledger format {format_version} cannot drop models; run `swarmledger study upgrade` first")
+    if not change.rounds or change.rounds[0] < 0 or list(change.rounds) != sorted(set(change.rounds)):
+        raise LedgerError("the rounds to drop must be one or more distinct, ascending round numbers")
 
 
 def check_difference(configuration: Configuration, change: Change, format_version: int) -> None:
@@ -303,6 +339,8 @@ def is_in_effect(configuration: Configuration, model_hash: bytes, change: Change
             return configuration.next_format_version >= format_version
         case Revert():
             return model_hash == change.model_hash
+        case DropModels():
+            return configuration.find_applied_generation(change) is not None
         case SetLifecycle("finish"):
             return configuration.is_finished
         case SetLifecycle("resume"):
@@ -318,7 +356,7 @@ def _has_values(settings: StudySettings, values: Mapping[str, Any], format_versi
     return updated == settings and (not compares_types or encode_value(updated) == encode_value(settings))
 
 
-def create_member_set(members: Iterable[Member], settings: StudySettings) -> MemberSet:
+def create_member_set(members: Iterable[Member], settings: StudySettings, *, is_finished: bool = False) -> MemberSet:
     member_set = MemberSet(list(members), settings.effective_group_size)
     if len(member_set) > MAX_MEMBER_COUNT:
         raise LedgerError(f"the study would have {len(member_set)} members; the limit is {MAX_MEMBER_COUNT}")
@@ -327,7 +365,7 @@ def create_member_set(members: Iterable[Member], settings: StudySettings) -> Mem
             f'merge = "median" supports at most {settings.max_group_size} members, because it cannot be computed '
             f'across groups, and the study would have {len(member_set)}; use "clipped_mean" or "mean"'
         )
-    if settings.secure_aggregation:
+    if settings.secure_aggregation and not is_finished:
         check_masking_members(member_set)
     return member_set
 

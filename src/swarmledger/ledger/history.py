@@ -199,7 +199,9 @@ class History:
             self._record_proposals(entry, previous)
         if not self.is_complete and (revert or previous.settings.retention != next_state.settings.retention):
             self._is_retention_known = False
-        policy = next_state.settings.retention if self._is_retention_known else Retention()
+        # The finish has decided the retained models, so a closing entry applies only a new policy.
+        is_decided = previous.is_finished and previous.settings.retention == next_state.settings.retention
+        policy = next_state.settings.retention if self._is_retention_known and not is_decided else Retention()
         return self.retained.add_entry(entry, previous.members, policy)
 
     def get_checkpoint(self, round_number: int) -> Checkpoint:

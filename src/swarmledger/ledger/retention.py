@@ -12,7 +12,7 @@ import msgspec
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.formats.format_1_retention import Format1Retention
 from swarmledger.ledger.formats.format_3_keep_best import Format3BestModels, Format3BestModelsSnapshot
-from swarmledger.ledger.governance import find_revert
+from swarmledger.ledger.governance import find_revert, list_dropped_rounds
 from swarmledger.ledger.keep_best import BestModels, BestModelsState, Selection
 from swarmledger.ledger.lineage import Lineage
 from swarmledger.ledger.members import MemberSet
@@ -89,6 +89,7 @@ class RetainedModels:
         self.model_hashes[entry.round] = entry.model_hash
         rounds = self._rounds[entry.model_hash] = self._rounds.pop(entry.model_hash, [])
         rounds.append(entry.round)
+        requested_drops = self._drop_requested_models(entry)
         self.best.add_entry(entry, policy.keep_best)
         if not entry.rules.reopens_best_models:
             self._format_3.add_entry(entry, policy.keep_best)
@@ -102,7 +103,16 @@ class RetainedModels:
             self._format_1 = Format1Retention()
             dropped_hashes = self._select_dropped_models(entry, members, policy)
             dropped = [number for model_hash in dropped_hashes for number in self._rounds[model_hash]]
-        return [(round_number, self._drop_round(round_number)) for round_number in sorted(dropped)]
+        return sorted(requested_drops + [(number, self._drop_round(number)) for number in sorted(dropped)])
+
+    def _drop_requested_models(self, entry: Entry) -> list[tuple[int, bytes]]:
+        """This precedes the policy's selection, so that a dropped model displaces no other."""
+        rounds = filter(self.model_hashes.__contains__, list_dropped_rounds(entry.proposals))
+        model_hashes = {self.model_hashes[number] for number in rounds} - {entry.model_hash}
+        for model_hash in model_hashes:
+            self._candidates.pop(model_hash, None)
+        dropped = [number for model_hash in model_hashes for number in self._rounds[model_hash]]
+        return [(number, self._drop_round(number)) for number in dropped]
 
     def _select_dropped_models(self, entry: Entry, members: MemberSet, policy: Retention) -> list[bytes]:
         # After a revert, a model that was kept permanently can be among the best again.

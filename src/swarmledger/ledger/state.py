@@ -88,6 +88,8 @@ class Checkpoint(Record, frozen=True):
     masking_keys: MaskingKeys = ()
     statistics_round_count: int = 0
     evaluators: tuple[Member, ...] = ()
+    closing_entry_count: int = 0
+    closed_decision_count: int = 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -115,6 +117,10 @@ class StudyState:
     masking_keys: MaskingKeys = ()
     statistics_round_count: int = 0
     """How many entries have recorded values of statistics, but no update and no change. `max_rounds` omits them."""
+    closing_entry_count: int = 0
+    """How many entries follow the finish."""
+    closed_decision_count: int = 0
+    """How many decisions those entries repeat."""
 
     @property
     def needs_import(self) -> bool:
@@ -199,9 +205,29 @@ class StudyState:
     def is_training(self) -> bool:
         return not (self.is_finished or self.configuration.is_paused)
 
+    @property
+    def is_closed(self) -> bool:
+        """Whether no entry but an upgrade can follow. `is_finished` only means that no merge follows."""
+        return self.is_finished and not self.rules.has_closing_entries
+
+    @property
+    def final_round(self) -> int:
+        """The round that has finished the study, or `round` before the finish."""
+        return self.round - self.closing_entry_count
+
+    @property
+    def final_record_count(self) -> int:
+        """The number of decisions and entries after the finish. It orders the states of a finished study."""
+        return self.closing_entry_count + self.closed_decision_count + len(self.decisions)
+
     def can_apply(self, change: Change) -> bool:
-        """Return whether a later record can apply `change`. After the finish, only the evaluators can change."""
-        return not self.is_finished or isinstance(change, EvaluatorChange)
+        """Return whether a later record can apply `change`."""
+        is_closing_change = self.configuration.is_closing_change(change)
+        return not self.is_finished or isinstance(change, EvaluatorChange) or is_closing_change
+
+    def can_record_approval(self, change: Change) -> bool:
+        """See `formats/format_5_upgrade.py` for the approvals that the command state omits."""
+        return isinstance(change, EvaluatorChange) if self.is_closed else self.can_apply(change)
 
     def find_outliers(self, updates: Collection[UpdateHeader]) -> set[Key]:
         """Return the sites that the open round excludes, given all of its announced `updates`."""
@@ -341,13 +367,21 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
         previous_masked_list=state.masked_list or state.previous_masked_list,
         command_state=apply_commands(state, entry.commands),
         masking_keys=entry.masking_keys,
-        statistics_round_count=state.statistics_round_count + _is_statistics_round(entry),
+        closing_entry_count=state.closing_entry_count + state.is_finished,
+        closed_decision_count=state.closed_decision_count + (len(entry.decisions) if state.is_finished else 0),
+        statistics_round_count=state.statistics_round_count + (not state.is_finished and _is_statistics_round(entry)),
     )
     admitted_keys = [item.change.member.key for item in entry.proposals if isinstance(item.change, JoinChange)]
     # An upgrade's own entry follows the earlier format, also for the rules that end its round.
     context = dataclasses.replace(next_state, format_version=entry.format_version)
     command_state = end_round(context, admitted_keys, entry.proposals) if entry.rules.has_commands else CommandState()
+    if state.is_closed:
+        # The operators were told that these proposals would never apply.
+        proposals = (item for item in command_state.proposals if state.can_record_approval(item.proposal.change))
+        command_state = msgspec.structs.replace(command_state, proposals=tuple(proposals))
     configuration, command_state = apply_evaluator_changes(next_state.configuration, command_state, entry.position)
+    if next_state.is_finished and next_state.rules.has_closing_entries:
+        configuration = dataclasses.replace(configuration, is_finished=True)
     return dataclasses.replace(next_state, configuration=configuration, command_state=command_state)
 
 
@@ -381,7 +415,8 @@ def apply_changes(
         msgspec.structs.replace(member, incarnation=incarnations.get(member.key, member.incarnation))
         for member in configuration.members
     ]
-    return dataclasses.replace(configuration, members=create_member_set(members, configuration.settings))
+    member_set = create_member_set(members, configuration.settings, is_finished=configuration.is_finished)
+    return dataclasses.replace(configuration, members=member_set)
 
 
 def is_claim_applicable(members: MemberSet, claim: IncarnationClaim) -> bool:

@@ -24,7 +24,8 @@ from swarmledger.ledger.entry import (
     check_sample_count,
     check_update_fields,
 )
-from swarmledger.ledger.formats import format_2
+from swarmledger.ledger.formats import format_2, format_5_upgrade
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import (
     EvaluatorChange,
     Revert,
@@ -32,6 +33,7 @@ from swarmledger.ledger.governance import (
     count_required_approvals,
     index_approvals,
     is_approved,
+    list_dropped_rounds,
 )
 from swarmledger.ledger.masked_sums import check_one_way_setting
 from swarmledger.ledger.masking_keys import check_masking_keys
@@ -44,7 +46,7 @@ from swarmledger.ledger.state import StudyState, apply_decision, apply_entry
 def validate_decision(state: StudyState, decision: Decision) -> StudyState:
     """Check every rule that a voter checks, and return the next state. Decisions continue after the finish."""
     if state.is_finished and decision.masked_list is not None:
-        raise LedgerError(f"the study finished with round {state.round}")
+        raise LedgerError(f"the study finished with round {state.final_round}")
     CommandChecker(state).check_commands(decision.commands)
     if not all(verify_record(state.study_id, claim) for claim in decision.incarnation_claims):
         raise LedgerError(f"decision {decision.index} of round {decision.round} has a claim with an invalid signature")
@@ -56,7 +58,7 @@ def validate_decision(state: StudyState, decision: Decision) -> StudyState:
 def validate_entry(state: StudyState, entry: Entry) -> StudyState:
     """Check every rule that a voter checks, except those about the model bytes, and return the next state."""
     if state.is_finished:
-        raise LedgerError(f"the study finished with round {state.round}")
+        _check_closing_entry(state, entry)
     state = functools.reduce(validate_decision, entry.decisions[len(state.decisions) :], state)
     next_state = apply_entry(state, entry)
     if entry.leader not in state.members or entry.next_leader not in next_state.members:
@@ -83,6 +85,14 @@ def validate_entry(state: StudyState, entry: Entry) -> StudyState:
     if (entry.checkpoint_hash, entry.membership_hash) != hashes:
         raise LedgerError(f"entry {entry.round} does not have the checkpoint and membership hashes of its state")
     return next_state
+
+
+def _check_closing_entry(state: StudyState, entry: Entry) -> None:
+    """No revert can apply, so `_check_model` requires the final model."""
+    is_upgrade = entry.rules.has_upgrades and get_format_rules(entry.next_format_version).has_closing_entries
+    has_other_change = not all(state.can_apply(proposal.change) for proposal in entry.proposals)
+    if entry.updates or entry.excluded_updates or has_other_change or (state.is_closed and not is_upgrade):
+        raise LedgerError(f"the study finished with round {state.final_round}")
 
 
 def validate_committed_entry(state: StudyState, committed: CommittedEntry) -> StudyState:
@@ -184,6 +194,8 @@ def _check_model(state: StudyState, entry: Entry) -> None:
     reverts = [proposal.change for proposal in entry.proposals if isinstance(proposal.change, Revert)]
     if reverts and (len(reverts) > 1 or entry.updates or not 0 <= reverts[0].round <= state.round):
         raise LedgerError(f"entry {entry.round} has updates or a second revert, or reverts to an uncommitted round")
+    if max(list_dropped_rounds(entry.proposals), default=-1) > state.round:
+        raise LedgerError(f"entry {entry.round} drops the model of an uncommitted round")
     source = reverts[0] if reverts else state
     if not entry.updates and (entry.model_hash, entry.manifest_hash) != (source.model_hash, source.manifest_hash):
         raise LedgerError(
@@ -213,7 +225,7 @@ def _check_approvals(state: StudyState, entry: Entry) -> None:
     if not all(verify_record(state.study_id, record) for record in (*entry.approvals, *entry.incarnation_claims)):
         raise LedgerError(f"entry {entry.round} has an approval or an incarnation claim with an invalid signature")
     approvers = index_approvals(entry.approvals)
-    for item in state.command_state.proposals if entry.proposals else ():
+    for item in format_5_upgrade.list_open_proposals(state, state.command_state) if entry.proposals else ():
         approvers.setdefault(compute_proposal_id(state.study_id, item.proposal), set()).update(item.approvers)
     for proposal in entry.proposals:
         proposal_id = compute_proposal_id(state.study_id, proposal)

@@ -14,6 +14,7 @@ from swarmledger.ledger.governance import (
     AddEvaluator,
     AddMember,
     Change,
+    DropModels,
     JoinChange,
     RemoveEvaluator,
     RemoveMember,
@@ -139,6 +140,8 @@ def describe_change(change: Change) -> dict[str, Any]:
             return {"type": "set", "settings": values}
         case Revert(round_number, model_hash):
             return {"type": "revert", "round": round_number, "model_hash": model_hash.hex()}
+        case DropModels(rounds):
+            return {"type": "drop", "rounds": list(rounds)}
         case SetFormatVersion(format_version, excludes_outdated):
             return {"type": "upgrade", "format_version": format_version, "exclude_outdated": excludes_outdated}
         case _:

@@ -1,5 +1,6 @@
 """Why a site may not approve a proposal, given the ledger and the pending approvals. Nothing here waits."""
 
+import dataclasses
 from collections.abc import Collection
 
 from swarmledger.errors import RequestError
@@ -11,7 +12,8 @@ from swarmledger.ledger.commands.conflicts import (
     list_omitted_retention_keys,
 )
 from swarmledger.ledger.commands.records import CommandState
-from swarmledger.ledger.encoding import LedgerError, encode_value
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, encode_value
+from swarmledger.ledger.formats.format_5_upgrade import UNRECORDED_NUMBER
 from swarmledger.ledger.governance import (
     Change,
     MembershipChange,
@@ -25,7 +27,7 @@ from swarmledger.ledger.governance import (
 from swarmledger.ledger.secure_mode import check_mode_separation
 from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.peer.peer import Peer
-from swarmledger.protocol.changes import describe_pruned_target, is_target_pruned
+from swarmledger.protocol.changes import check_dropped_rounds, describe_pruned_target, is_target_pruned
 from swarmledger.protocol.proposals import PendingProposals, is_unsupported, needs_repetition
 
 _MAX_CORRECTION_BYTES = 256 * 1024
@@ -36,7 +38,7 @@ _MAX_TOTAL_CORRECTION_BYTES = 32 * 1024 * 1024
 def find_committed_number(peer: Peer, pending: PendingProposals, proposal_id: bytes) -> int | None:
     """A proposal that only this site's uncommitted commands have opened in `pending` may still get another number."""
     number = pending.numbers.get(proposal_id)
-    return number if number == peer.pending.numbers.get(proposal_id) else None
+    return number if number == peer.pending.numbers.get(proposal_id) and number != UNRECORDED_NUMBER else None
 
 
 def select_compatible_numbers(
@@ -109,6 +111,7 @@ def check_proposal(peer: Peer, proposal: Proposal) -> None:
         if isinstance(change, Revert) and change.model_hash == state.model_hash:
             raise LedgerError(f"the study already has the model of round {change.round}")
         configuration = apply_proposal(state.configuration, proposal)
+        check_dropped_rounds(peer.history, change, state.model_hash)
         check_mode_separation(peer.history, change, state.model_hash)
         if isinstance(change, SetSettings):
             check_proposal_placement(change.values, configuration.settings)
@@ -166,8 +169,13 @@ def check_target(peer: Peer, change: Change) -> None:
 
 def check_unfinished(peer: Peer, change: Change) -> None:
     if not (state := peer.history.state).can_apply(change):
-        message = f"the study finished with round {state.round}; see `swarmledger genesis --continue-from`"
-        raise RequestError("invalid_proposal", message)
+        upgraded = dataclasses.replace(state.configuration, next_format_version=LEDGER_FORMAT_VERSION)
+        advice = (
+            "this change needs `swarmledger study upgrade SITE_DIR` first"
+            if upgraded.is_closing_change(change)
+            else "see `swarmledger genesis --continue-from`"
+        )
+        raise RequestError("invalid_proposal", f"the study finished with round {state.final_round}; {advice}")
 
 
 def has_ended(peer: Peer, proposal: Proposal) -> bool:

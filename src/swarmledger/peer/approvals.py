@@ -15,12 +15,14 @@ from swarmledger.ledger.commands.approvals import ApprovalTable
 from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.evaluators import list_admissions
+from swarmledger.ledger.formats.format_5_upgrade import UNRECORDED_NUMBER
 from swarmledger.ledger.governance import (
     Change,
     Proposal,
     RemoveEvaluator,
     RemoveMember,
     Revert,
+    SetFormatVersion,
     SetSettings,
     compute_proposal_id,
     count_required_approvals,
@@ -215,7 +217,7 @@ async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, Any]:
         proposal_id = await _find_proposal_id(peer, id_prefix)
     except RequestError:
         refuse_evaluator(peer)
-        if peer.key not in history.state.members or history.state.is_finished:
+        if peer.key not in history.state.members or history.state.is_closed:
             raise
         # The approval of a failed request may be in flight. An empty command follows it, or makes it invalid.
         await _change_approvals(peer, lambda _: ChangeApprovals())
@@ -282,7 +284,7 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
         )
     if view.state.is_finished:
         # They stay listed, because an approved joiner may read the ledger until an approval is withdrawn.
-        reason = f"the study finished with round {view.state.round}, so no change is applied"
+        reason = f"the study finished with round {view.state.final_round}, so this change is not applied"
         for description, proposal in zip(descriptions, pending.proposals.values(), strict=True):
             if not view.state.can_apply(proposal.change):
                 description.update(missing_approvers=[], approvals_needed=0, deferral_reason=reason)
@@ -398,13 +400,19 @@ async def _change_approvals(
         check_corrections_size(peer, state.command_state, result := table.create_state())
         kept_numbers = {item.number for item in result.proposals if peer.key in item.approvers}
         own_proposals = pending.select_approved_by(peer.key)
+        if not any(isinstance(item.change, SetFormatVersion) for item in operation.approved):
+            kept_numbers.add(UNRECORDED_NUMBER)
         approved = (item.proposal for item in result.proposals if item.number in kept_numbers)
         changes = [item.change for item in approved if item not in own_proposals.values()]
         for change in changes:
             peer.consortium.check_approval(change)
         if not state.settings.secure_aggregation and any(is_secure_after(change, False) for change in changes):
             peer.check_secure_switch()
-        replaced = {key: item for key, item in own_proposals.items() if pending.numbers[key] not in kept_numbers}
+        replaced = {
+            key: item
+            for key, item in own_proposals.items()
+            if pending.numbers[key] not in kept_numbers and item not in operation.approved
+        }
         return operation
 
     def is_obsolete() -> bool:

@@ -253,7 +253,7 @@ class CommandSubmitter:
         operation = request.create_operation(state)
         if not self._get_consortium().may_sign(key, operation):
             raise RequestError("not_member", f"the consortium has removed {state.configuration.find_name(key)!r}")
-        if state.is_finished and is_data_operation(operation):
+        if state.is_closed and is_data_operation(operation):
             _check_finished_limit(state, key)
         try:
             check_private_operation(state.settings, operation)
@@ -267,10 +267,10 @@ def _check_finished_limit(state: StudyState, key: Key) -> None:
     count = sum(command.signer == key and is_data_operation(command.operation) for command in state.list_commands())
     if count >= tuning.MAX_FINISHED_SITE_COMMAND_COUNT:
         message = f"this site has reached the limit of {count} scores, statistics and publications after the finish"
-        raise RequestError("too_many_requests", message)
+        raise RequestError("too_many_requests", f"{message}; `swarmledger study upgrade SITE_DIR` lifts it")
 
 
 def _create_limit_error(state: StudyState) -> RequestError:
     message = "the members' requests since the last round exceed the limit"
-    advice = "a finished study has no further round" if state.is_finished else "repeat this one after the next round"
-    return RequestError("too_many_requests", f"{message}; {advice}")
+    event = "`swarmledger study upgrade SITE_DIR`" if state.is_closed else "the next round"
+    return RequestError("too_many_requests", f"{message}; repeat this one after {event}")

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Collection, Iterator, Mapping, Set
 from typing import NamedTuple
 
+from swarmledger import tuning
 from swarmledger.ledger.commands.conflicts import is_contradiction
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import IncarnationClaim
@@ -12,6 +13,7 @@ from swarmledger.ledger.governance import (
     AddMember,
     Change,
     Configuration,
+    DropModels,
     JoinChange,
     MembershipChange,
     Proposal,
@@ -97,13 +99,14 @@ def _select_changes(
     configuration, waiting_ids = state.configuration, list[bytes]()
     online = {key: seen.status for key, seen in observations.items()}
     unprepared_keys = set[Key]()
-    for proposal_id, proposal in sorted(pending.approved.items(), key=lambda item: _get_order(state, item[1].change)):
+    for proposal_id, proposal in sorted(pending.applicable.items(), key=lambda item: _get_order(state, item[1].change)):
         try:
             next_configuration = _apply_checked_proposal(history, configuration, proposal)
             if isinstance(proposal.change, JoinChange):
                 admissions = [item.change for item in selected.values() if isinstance(item.change, JoinChange)]
                 check_single_key(history, proposal.change, next_configuration.members, admissions)
             check_mode_separation(history, proposal.change, model_hash)
+            check_dropped_rounds(history, proposal.change, model_hash)
             if needs_repetition(history, proposal):
                 raise LedgerError(REPETITION_REASON)
             if isinstance(proposal.change, SetFormatVersion):
@@ -182,6 +185,15 @@ def list_blocking_ids(history: History, pending: PendingProposals) -> list[bytes
                 _apply_checked_proposal(history, state.configuration, proposal)
                 blocking_ids.append(proposal_id)
     return blocking_ids
+
+
+def check_dropped_rounds(history: History, change: Change, model_hash: bytes) -> None:
+    """Refuse to drop an uncommitted round, or `model_hash`, which is the newest model."""
+    for number in change.rounds if isinstance(change, DropModels) else ():
+        if number > history.state.round:
+            raise LedgerError(f"round {number} is not committed; the newest round is {history.state.round}")
+        if history.model_hashes[number] == model_hash:
+            raise LedgerError(f"round {number} has the newest model, which a study cannot drop")
 
 
 def is_target_pruned(history: History, round_number: int) -> bool:
@@ -264,6 +276,8 @@ def _check_support(
 ) -> None:
     """A release approves only the formats that it supports, so an offline member counts by its approval."""
     version = change.format_version
+    if state.is_closed and sum(len(item.encoding) for item in state.decisions) > tuning.MAX_UPGRADED_DECISION_BYTES:
+        raise LedgerError(f"the decisions since the finish exceed {tuning.MAX_UPGRADED_DECISION_BYTES} bytes")
     supporters = {key: status for key, status in online.items() if status.max_format_version >= version}
     # The outdated members stop at the entry, so the others must be able to commit both it and the next one.
     if not (has_voting_majority(state.members, supporters) and has_voting_majority(members, supporters)):
@@ -312,7 +326,7 @@ def _iterate_contradicting_ids(state: StudyState, pending: PendingProposals, pro
     """
     if _is_own_removal(pending, proposal):
         return
-    for other_id, other in pending.approved.items():
+    for other_id, other in pending.applicable.items():
         if is_contradiction(state.settings, proposal.change, other.change) and not _is_own_removal(pending, other):
             yield other_id
 

@@ -3,6 +3,7 @@
 from swarmledger.ledger.commands.records import CommandState
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.formats.format_3_proposals import is_leftover, may_precede_change, needs_entries
+from swarmledger.ledger.formats.format_5_upgrade import list_open_proposals
 from swarmledger.ledger.governance import (
     Change,
     JoinChange,
@@ -36,8 +37,9 @@ class PendingProposals:
     def index_state(self, command_state: CommandState) -> None:
         """Call this after each commit."""
         state, previous = self._history.state, self.proposals
-        ids = (compute_proposal_id(state.study_id, item.proposal) for item in command_state.proposals)
-        items = sorted(zip(ids, command_state.proposals, strict=True))
+        open_proposals = list_open_proposals(state, command_state)
+        ids = (compute_proposal_id(state.study_id, item.proposal) for item in open_proposals)
+        items = sorted(zip(ids, open_proposals, strict=True))
         if self._membership_hash != state.membership_hash:
             self.lapsed_ids.update(self.approved)
         self._membership_hash, self._addresses = state.membership_hash, dict(command_state.addresses)
@@ -50,8 +52,9 @@ class PendingProposals:
             if is_approved(proposal.change, self.approvers[proposal_id], state.members)
         }
         # A consortium's study approves admissions automatically, so no operator would withdraw one after the finish.
-        has_ended = state.is_finished and self.is_consortium_study
-        changes = [] if has_ended else [proposal.change for proposal in self.approved.values()]
+        self.applicable = {key: proposal for key, proposal in self.approved.items() if state.can_apply(proposal.change)}
+        """`approved` without those that the finish has ended."""
+        changes = [item.change for item in (self.applicable if self.is_consortium_study else self.approved).values()]
         self.learners: dict[Key, Member] = {
             change.member.key: change.member for change in changes if isinstance(change, JoinChange)
         }

@@ -1,4 +1,4 @@
-"""Bounds the open round's decisions, which its entry repeats, and which a finished study keeps for good.
+"""Bounds the open round's decisions, which its entry repeats. A finished study of format 5 has no such entry.
 
 | Commands | A decision takes them |
 |---|---|
@@ -45,7 +45,7 @@ class CommandLimits:
         self._follow_log()
         state = self._history.state
         certificate_byte_count = len(state.decisions) * state.members.majority * _VOTE_BYTES
-        is_entry_full = not state.is_finished and self._decision_byte_count >= tuning.MAX_ROUND_COMMAND_BYTES
+        is_entry_full = not state.is_closed and self._decision_byte_count >= tuning.MAX_ROUND_COMMAND_BYTES
         is_storage_full = self._decision_byte_count + certificate_byte_count >= tuning.MAX_STORED_DECISION_BYTES
         return not state.needs_import and (is_entry_full or is_storage_full)
 
@@ -64,7 +64,9 @@ class CommandLimits:
         """Return whether an entry with `commands`, and without updates and changes, uses up none of `max_rounds`."""
         self._follow_log()
         state = self._history.state
-        return not state.is_finished and (state.last_round is None or self._has_statistic or _has_statistic(commands))
+        if state.is_finished:
+            return not state.is_closed
+        return state.last_round is None or self._has_statistic or _has_statistic(commands)
 
     def _follow_log(self) -> None:
         state = self._history.state

@@ -10,9 +10,11 @@ from swarmledger.consensus.acceptor import Prepare
 from swarmledger.consensus.election import is_campaign_turn, rotate_members, wins_pre_vote
 from swarmledger.consensus.proposer import count_reboot_quorum, create_ballot
 from swarmledger.ledger.entry import Ballot
+from swarmledger.ledger.governance import SetFormatVersion
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed
 from swarmledger.ledger.signing import Key
+from swarmledger.protocol.changes import select_changes
 from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.status_table import StatusTable
@@ -108,7 +110,9 @@ class Election:
         if self.leadership is not None and (reason := self._check_leadership(self.leadership, candidate_ballot)):
             self._resign(reason, now)
         ballot = self.led_ballot or candidate_ballot
-        if ballot is not None and self.overdue.review_ballot(ballot, self.directive, deadline, now):
+        if ballot is not None and (
+            self.overdue.review_ballot(ballot, self.directive, deadline, now) or self._blocks_upgrade(ballot.proposer)
+        ):
             candidate_ballot = None
             if self.leadership is not None:
                 self._resign("the round is overdue", now)
@@ -139,6 +143,15 @@ class Election:
     def delay_campaign(self, now: float) -> None:
         """Leave the next turns of this round to the other members, including the outbound-only ones."""
         self._next_campaign_at = now + tuning.LATE_TIMEOUTS * self._detector.timeout_seconds
+
+    def _blocks_upgrade(self, leader: Key) -> bool:
+        """An outdated leader never proposes a finished study's upgrade, and no entry ends its ballot."""
+        state, online, pending = self._history.state, self._detector.online, self._environment.get_pending()
+        if not (state.is_closed and pending.applicable):
+            return False
+        changes = (item.change for item in select_changes(self._history, pending, online).proposals.values())
+        versions = (change.format_version for change in changes if isinstance(change, SetFormatVersion))
+        return max(versions, default=0) > online[leader].status.max_format_version
 
     def _check_leadership(self, leadership: Leader, candidate_ballot: Ballot | None) -> str | None:
         """Return a reason to resign. After a decision, the ballot continues in the next instance."""

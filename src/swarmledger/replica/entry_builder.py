@@ -86,7 +86,9 @@ class EntryBuilder:
         state = self._history.state
         self._is_planning = False
         self._handover_delay.record_downloads(self.planner.recovering_keys, now)
-        if state.is_finished or state.needs_import or list_blocking_ids(self._history, self._environment.get_pending()):
+        if state.is_finished and not state.needs_import:
+            return self._choose_value(self._build_closing_entry(deadline, now), deadline, now)
+        if state.needs_import or list_blocking_ids(self._history, self._environment.get_pending()):
             self.waited_at = now
             return self._build_decision(deadline, now)
         # No entry follows the last round's, so a revert replaces that round's merge.
@@ -109,7 +111,18 @@ class EntryBuilder:
                     commands=self._commands.select_commands(now, self._commands.limits.needs_entry),
                 )
             self._is_planning = entry is None
-        if entry is None and (self.planner.plan.stall or not state.is_training):
+        return self._choose_value(entry, deadline, now)
+
+    def _build_closing_entry(self, deadline: float, now: float) -> Entry | None:
+        state, is_log_full = self._history.state, self._has_records_beyond_limit(now)
+        if not (is_log_full or self._environment.get_pending().applicable):
+            self.required_model = self._handover_started_at = None
+            return None
+        entry = self._build_entry(ModelId(state.model_hash, state.manifest_hash), None, deadline, now)
+        return entry if entry and (is_log_full or entry.proposals) else None
+
+    def _choose_value(self, entry: Entry | None, deadline: float, now: float) -> Entry | Decision | None:
+        if entry is None and (self.planner.plan.stall or not self._history.state.is_training):
             self.waited_at = now
         self._entry_ready_at = None if entry is None else self._entry_ready_at or now
         is_ready = entry and self._has_live_storing_majority(entry)
@@ -343,7 +356,7 @@ class EntryBuilder:
             proposed_at_milliseconds=int(self._environment.get_wall_time() * 1000),
             updates=planner.plan.updates,
             excluded=tuple(
-                (index, ExclusionReason.NO_MERGE if is_revert else reason)
+                (index, ExclusionReason.NO_MERGE if is_revert or state.is_finished else reason)
                 for index, reason in planner.list_exclusions()
             ),
             model_hash=model.model_hash,

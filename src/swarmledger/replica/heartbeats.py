@@ -108,7 +108,9 @@ class Heartbeats:
             report = self._update_report(status, _remove_transfer_progress(progress), is_for_coordinators=False)
             self._send_report(others, heartbeat, report)
         if leavers := sorted(filter(self._history.has_left, unauthorized_keys)):
-            is_current = self._history.state.is_finished or (status.is_recovered and status.has_quorum)
+            # A removal by a closing entry needs the same confirmation as one in a running study.
+            is_final = self._history.state.is_finished and not self._history.state.closing_entry_count
+            is_current = is_final or (status.is_recovered and status.has_quorum)
             is_prepared = bool(
                 directive and directive.is_unconstrained and directive.prepare.position[0] > status.committed_round
             )

@@ -63,8 +63,10 @@ class ApprovalTable:
         """The approval of a proposal that has ended, or that exceeds the limit, has no effect."""
         context = self._context
         numbers = {i: self._proposals[i] for i in operation.approved_numbers if i in self._proposals}
-        numbers = {i: proposal for i, proposal in numbers.items() if context.can_apply(proposal.change)}
-        approved = [item for item in operation.approved if context.can_apply(item.change) and self._may_approve(item)]
+        numbers = {i: proposal for i, proposal in numbers.items() if context.can_record_approval(proposal.change)}
+        approved = [
+            item for item in operation.approved if context.can_record_approval(item.change) and self._may_approve(item)
+        ]
         proposals = [*numbers.values(), *approved]
         changes = [*operation.confirmed, *(proposal.change for proposal in proposals)]
         withdrawn_changes, replaced = set(map(encode_value, operation.withdrawn)), list[Proposal]()

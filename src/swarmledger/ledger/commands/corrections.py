@@ -80,7 +80,7 @@ def update_corrections(
     `renew_approval` approves a proposal for the site, or returns False if the proposal has become invalid.
     """
     remaining = []
-    for correction in () if context.is_finished else corrections:
+    for correction in (item for item in corrections if _may_renew(context, item.proposal.change)):
         if not _is_current(context, correction.proposal):
             renewal = _create_renewal(context, correction)
             if renewal is not None and renew_approval(key, renewal):
@@ -95,6 +95,11 @@ def update_corrections(
         elif context.round < (last_round := correction.last_round or context.round + 1):
             remaining.append(replace(correction, last_round=last_round))
     return tuple(remaining)
+
+
+def _may_renew(context: CommandContext, change: Change) -> bool:
+    is_closing_change = context.configuration.is_closing_change(change) and context.can_record_approval(change)
+    return not context.is_finished or is_closing_change
 
 
 def _index_by_change(proposals: Iterable[Proposal]) -> dict[bytes, Proposal]:
