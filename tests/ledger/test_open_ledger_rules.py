@@ -1,17 +1,13 @@
 """Known issues of the ledger's rules. Each test states the right behavior."""
 
 import pytest
-from msgspec.structs import replace
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
 from tests.ledger.builders import Study
 from tests.ledger.test_keep_best import commit_rounds, find_best_round
 from tests.ledger.test_outlier_gaps import TRAINED, create_updates
-from tests.ledger.test_published_models import PUBLICATION
 from tests.ledger.test_retention import KEEP_BEST, commit_round
-
-UNICODE_15_CHARACTER = "\U0001fa77"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only keeping every model covers every late score")
@@ -23,16 +19,6 @@ def test_model_that_a_late_score_makes_the_best_is_retained():
     evaluations = tuple(study.create_evaluation(index, 0, auc=1.0) for index in range(2))
     commit_round(study, 0.5, 0.5, evaluations=evaluations)
     assert find_best_round(study) in study.history.retained.model_hashes
-
-
-@pytest.mark.xfail(
-    not UNICODE_15_CHARACTER.isprintable(),
-    strict=True,
-    raises=LedgerError,
-    reason="check_name follows the interpreter's Unicode version",
-)
-def test_name_that_python_3_12_commits_is_valid_under_every_python():
-    Study().commit_operation([0], replace(PUBLICATION, name=f"baseline {UNICODE_15_CHARACTER}"))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the default limit is 1,000 median distances")

@@ -41,6 +41,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "seconds_to_deadline": None if state.is_finished else view.deadline - view.now,
         "round_interval_seconds": state.settings.round_interval_seconds,
         "max_rounds": state.last_round,
+        "uncounted_round_count": state.statistics_round_count if state.rules.counts_only_merges else 0,
         "max_steps_per_round": state.settings.max_steps_per_round,
         "preprocessing_fingerprint": state.settings.preprocessing_fingerprint,
         "code": state.settings.code and describe_code(view, state.settings.code),

@@ -56,6 +56,7 @@ class Task:
         self.is_private: bool = status.get("privacy") is not None
         self.config: dict[str, Any] = status["training"]
         self.max_rounds: int | None = status.get("max_rounds")
+        self.uncounted_round_count: int = status.get("uncounted_round_count", 0)
         self.max_steps: int | None = status.get("max_steps_per_round")
         # The client has compared it with the trainer's.
         self._preprocessing_fingerprint: str | None = status.get("preprocessing_fingerprint")
@@ -77,7 +78,9 @@ class Task:
     @property
     def progress(self) -> float | None:
         """The fraction of `max_rounds` that precedes this round, for a learning-rate schedule. None without a limit."""
-        return None if self.max_rounds is None else min(1.0, (self.round - 1) / self.max_rounds)
+        if self.max_rounds is None:
+            return None
+        return min(1.0, (self.round - 1 - self.uncounted_round_count) / (self.max_rounds - self.uncounted_round_count))
 
     def submit(
         self,

@@ -8,6 +8,7 @@ import unicodedata
 from collections.abc import Iterator, Sequence
 
 from swarmledger.ledger.encoding import LedgerError, Record
+from swarmledger.ledger.names import is_normalized, is_printable
 from swarmledger.ledger.signing import KEY_SIZE, Key
 
 MAX_MEMBER_COUNT = 1024 + 256
@@ -29,7 +30,7 @@ class Member(Record, frozen=True):
 def split_address(address: str) -> tuple[str, int]:
     """Split HOST:PORT. An IPv6 host is written in brackets."""
     host, _, port = address.rpartition(":")
-    has_valid_host = 0 < len(host) <= 255 and host.isprintable() and not set(host) & set(" /")
+    has_valid_host = 0 < len(host) <= 255 and is_printable(host) and not set(host) & set(" /")
     if not (has_valid_host and port.isascii() and port.isdigit() and 0 < int(port[:6]) < 65536 and len(port) < 6):
         raise LedgerError(f"invalid address {address!r}: expected HOST:PORT with a port from 1 to 65535")
     return host.removeprefix("[").removesuffix("]"), int(port)
@@ -42,7 +43,7 @@ def normalize_name(name: str) -> str:
 def check_member(member: Member) -> None:
     name = member.name
     has_control_character = any(unicodedata.category(character) in ("Cc", "Cs", "Zl", "Zp") for character in name)
-    if not 0 < len(name) <= MAX_NAME_LENGTH or has_control_character or name != normalize_name(name):
+    if not 0 < len(name) <= MAX_NAME_LENGTH or has_control_character or not is_normalized(name):
         raise LedgerError(
             f"invalid member name {name!r}: expected 1 to {MAX_NAME_LENGTH} characters in Unicode NFC form, "
             "without control characters or surrounding spaces"

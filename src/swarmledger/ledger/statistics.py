@@ -8,12 +8,13 @@ overflows its lane or its type. The integer is multiplied by a prime, so a total
 import math
 import struct
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, Literal, NamedTuple
 
 import msgspec
 
 from swarmledger.ledger.encoding import LedgerError, Record
+from swarmledger.ledger.names import is_printable
 
 MAX_NAME_BYTES = 100
 MAX_ARRAY_COUNT = 256
@@ -67,7 +68,12 @@ class ArrayValues(msgspec.Struct, forbid_unknown_fields=True):
 
 
 def check_name(subject: str, name: str) -> None:
-    if not (name.isprintable() and 0 < len(name.encode()) <= MAX_NAME_BYTES):
+    """Check a request's name. It is stricter than the ledger's rule, because it follows this interpreter's Unicode."""
+    check_recorded_name(subject, name, str.isprintable)
+
+
+def check_recorded_name(subject: str, name: str, is_valid_text: Callable[[str], bool] = is_printable) -> None:
+    if not (is_valid_text(name) and 0 < len(name.encode()) <= MAX_NAME_BYTES):
         raise LedgerError(f"{subject} must be 1 to {MAX_NAME_BYTES} bytes of printable text, got {name[:110]!r}")
 
 
@@ -78,6 +84,7 @@ def create_layout(arrays: Mapping[str, ArrayValues]) -> Layout:
     )
     check_layout(layout)
     for spec in layout:
+        check_name("an array's name", spec.name)
         if (value_count := len(arrays[spec.name].values)) != spec.size:
             raise LedgerError(f"the array {spec.name!r} is {spec.describe()}, but has {value_count} values")
     return layout
@@ -89,7 +96,7 @@ def check_layout(layout: Layout, contributor_count: int = 1) -> None:
     if (names := [spec.name for spec in layout]) != sorted(set(names)):
         raise LedgerError("the names of a statistic's arrays are not distinct and ascending")
     for spec in layout:
-        check_name("an array's name", spec.name)
+        check_recorded_name("an array's name", spec.name)
         if len(spec.shape) > MAX_DIMENSION_COUNT or min(spec.shape, default=1) < 1:
             raise LedgerError(
                 f"the array {spec.name!r} has the shape {list(spec.shape[:20])}; expected at most "

@@ -13,6 +13,7 @@ from swarmledger.ledger.commands.model_records import (
 from swarmledger.ledger.commands.published_models import change_models, check_model_operation, find_published_model
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.shared_files import FileId
+from swarmledger.ledger.statistics import check_name
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.privacy import refuse_unnoised_values
 from swarmledger.peer.queries import (
@@ -92,6 +93,8 @@ async def _check_publishing_site(peer: Peer, operation: ModelOperation) -> None:
 def _check_operation(peer: Peer, operation: ModelOperation) -> None:
     (require_admission if isinstance(operation, ScoreModel) else require_membership)(peer)
     try:
+        if isinstance(operation, PublishModel):
+            check_name("a model's name", operation.name)
         check_model_operation(operation)
         change_models(peer.history.state, peer.history.state.command_state.published_models, peer.key, operation)
     except LedgerError as error:

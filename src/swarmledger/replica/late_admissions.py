@@ -1,4 +1,4 @@
-"""When a consortium's automatic admissions get an entry of their own, which uses up one of `max_rounds`.
+"""When a consortium's automatic admissions get an entry of their own, which in format 5 uses up one of `max_rounds`.
 
 Otherwise they wait for the next entry that has updates or another change.
 """
@@ -21,6 +21,8 @@ LATE_ADMISSION_REASON = (
 
 def is_late_admission(history: History, change: Change) -> bool:
     """A site that returns with a new key does not wait, because the study has relied on it."""
+    if history.state.rules.counts_only_merges:
+        return False
     has_round_limit = history.genesis.origin is not None and history.state.last_round is not None
     return has_round_limit and isinstance(change, AddMember) and not change.site_id
 

@@ -495,7 +495,9 @@ class SwarmCallback:
         """Call it before any of the script's functions sees the model of `plan`."""
         self.round, self.model_round, self.model_hash = plan.round, plan.model_round, plan.model_hash
         self.config, self.max_rounds, self._is_secure = plan.config, plan.max_rounds, plan.is_secure
-        self._schedules.set_limits(plan.max_rounds, plan.max_steps or self._pacer.sync_frequency)
+        self._schedules.set_limits(
+            plan.max_rounds, plan.max_steps or self._pacer.sync_frequency, plan.uncounted_round_count
+        )
         self._round_fraction, self.progress = 0.0, self._schedules.compute_progress(plan.model_round + 1, 0.0)
 
     def _announce_model(self, plan: RoundPlan, scores: list[RoundScore]) -> None:

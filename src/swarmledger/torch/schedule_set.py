@@ -17,6 +17,7 @@ class ScheduleSet:
         self.is_checked = False
         self._schedules: list[StudySchedule] = []
         self._max_rounds: int | None = None
+        self._uncounted_round_count = 0
         self._steps_per_round = _NOMINAL_STEPS_PER_ROUND
 
     def attach_scheduler(self, scheduler: LRScheduler, total_steps: float | None, metric_names: Sequence[str]) -> None:
@@ -40,8 +41,11 @@ class ScheduleSet:
     def list_metric_tracks(self) -> list[MetricTrack]:
         return [track for schedule in self._schedules for track in schedule.metric_tracks]
 
-    def set_limits(self, max_rounds: int | None, steps_per_round: int | None) -> None:
-        self._max_rounds, self._steps_per_round = max_rounds, steps_per_round or _NOMINAL_STEPS_PER_ROUND
+    def set_limits(self, max_rounds: int | None, steps_per_round: int | None, uncounted_round_count: int) -> None:
+        """`max_rounds` is the last round's number. The uncounted rounds have merged nothing, and move no schedule."""
+        self._max_rounds = max_rounds and max_rounds - uncounted_round_count
+        self._steps_per_round = steps_per_round or _NOMINAL_STEPS_PER_ROUND
+        self._uncounted_round_count = uncounted_round_count
 
     def set_scores(self, scores: list[RoundScore], metric_names: Collection[str]) -> None:
         """`metric_names` are those that `evaluate_model` has returned."""
@@ -53,11 +57,11 @@ class ScheduleSet:
             schedule.set_scores(timed_scores)
 
     def compute_progress(self, round_number: int, round_fraction: float) -> float | None:
-        return self._max_rounds and min(1.0, (round_number - 1 + round_fraction) / self._max_rounds)
+        return self._max_rounds and min(1.0, self._compute_study_time(round_number - 1 + round_fraction))
 
     def advance_schedules(self, round_number: int, round_fraction: float) -> None:
         progress = self.compute_progress(round_number, round_fraction)
-        step_count = (round_number - 1 + round_fraction) * self._steps_per_round
+        step_count = (round_number - 1 - self._uncounted_round_count + round_fraction) * self._steps_per_round
         round_end = self.compute_progress(round_number, 1) or self._compute_study_time(round_number)
         for schedule in self._schedules:
             schedule.advance(progress, step_count, round_end)
@@ -66,8 +70,9 @@ class ScheduleSet:
         for schedule in self._schedules:
             schedule.record_hook_rates()
 
-    def _compute_study_time(self, round_number: int) -> float:
-        return round_number / self._max_rounds if self._max_rounds else round_number * self._steps_per_round
+    def _compute_study_time(self, round_number: float) -> float:
+        round_count = max(0, round_number - self._uncounted_round_count)
+        return round_count / self._max_rounds if self._max_rounds else round_count * self._steps_per_round
 
 
 def create_metric_error(scheduler: object, metric_names: Sequence[str]) -> SwarmLedgerError:

@@ -30,6 +30,7 @@ class RoundPlan:
     round: int | None = None
     config: dict[str, Any] = field(default_factory=dict)
     max_rounds: int | None = None
+    uncounted_round_count: int = 0
     max_steps: int | None = None
     is_secure: bool = False
     is_private: bool = False
@@ -88,10 +89,12 @@ class StudySession:
             model = self._client.get_model(timeout_seconds=None)
             self.model_round, model_hash = model.round, model.model_hash
             status = Backoff().retry_call(self._client.get_status)
-            settings: tuple[Any, ...] = None, status["training"], status["max_rounds"]
+            uncounted_round_count = status.get("uncounted_round_count", 0)
+            settings: tuple[Any, ...] = None, status["training"], status["max_rounds"], uncounted_round_count
         else:
             self.model_round, model_hash = task.round - 1, task.base_model_hash
-            settings = task.round, task.config, task.max_rounds, task.max_steps, task.is_secure, task.is_private
+            limits = task.max_rounds, task.uncounted_round_count, task.max_steps
+            settings = task.round, task.config, *limits, task.is_secure, task.is_private
         new_rounds = range(0) if loaded_round is None else range(loaded_round + 1, self.model_round + 1)
         return RoundPlan(self.model_round, model_hash, any(map(self._is_revert, new_rounds)), *settings)
 

@@ -21,7 +21,7 @@ from swarmledger.ledger.commands.model_records import (
 from swarmledger.ledger.encoding import HASH_SIZE, LedgerError, encode_value
 from swarmledger.ledger.entry import MAX_METRIC_COUNT, check_update_fields
 from swarmledger.ledger.signing import Key
-from swarmledger.ledger.statistics import check_name
+from swarmledger.ledger.statistics import check_recorded_name
 
 # Each heartbeat lists the stored files.
 MAX_STORED_MODEL_COUNT = 128
@@ -34,7 +34,7 @@ def find_published_model(models: PublishedModels, name: str) -> PublishedModel |
 
 
 def check_model_operation(operation: ModelOperation) -> None:
-    check_name("a model's name", operation.name)
+    check_recorded_name("a model's name", operation.name)
     if isinstance(operation, PublishModel) and (len(operation.model_hash) != HASH_SIZE or operation.byte_count < 1):
         raise LedgerError(f"the published model {operation.name!r} has a malformed hash or size")
     if isinstance(operation, ScoreModel):

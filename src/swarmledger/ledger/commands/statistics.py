@@ -30,7 +30,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.statistics import (
     add_payloads,
     check_layout,
-    check_name,
+    check_recorded_name,
     count_payload_bytes,
     decode_total,
     describe_total,
@@ -46,7 +46,7 @@ def find_statistic(statistics: Statistics, name: str) -> Statistic | None:
 
 
 def check_statistic_operation(operation: StatisticOperation) -> None:
-    check_name("a statistic's name", operation.name)
+    check_recorded_name("a statistic's name", operation.name)
     if isinstance(operation, DeclareStatistic):
         definition = operation.definition
         if len(operation.digest) != DIGEST_SIZE or (definition and len(definition.salt) != SALT_SIZE):

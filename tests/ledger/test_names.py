@@ -1,0 +1,56 @@
+"""The ledger's rules for names do not depend on the interpreter's Unicode version."""
+
+import random
+import sys
+import unicodedata
+
+import pytest
+from msgspec.structs import replace
+
+from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.members import check_member, normalize_name, split_address
+from swarmledger.ledger.names import is_normalized, is_printable
+from swarmledger.ledger.statistics import ArraySpec, ArrayValues, check_layout, check_name, create_layout
+from tests.ledger.builders import Study
+from tests.ledger.test_published_models import PUBLICATION
+
+UNICODE_15_CHARACTER = "\U0001fa77"
+UNASSIGNED_CHARACTER = "\U00050000"
+
+
+@pytest.mark.parametrize("character", [UNICODE_15_CHARACTER, UNASSIGNED_CHARACTER])
+def test_name_that_a_later_python_commits_is_valid_under_every_python(character):
+    study = Study()
+    study.commit_operation([0], replace(PUBLICATION, name=f"baseline {character}"))
+    assert [model.name for model in study.state.command_state.published_models] == [f"baseline {character}"]
+    check_layout((ArraySpec(character, "int64", (1,)),))
+    check_member(replace(study.state.members[0], name=character))
+    assert split_address(f"{character}.example:1") == (f"{character}.example", 1)
+
+
+@pytest.mark.parametrize("character", [UNASSIGNED_CHARACTER, "\u2066"])
+def test_request_refuses_what_this_interpreter_cannot_print(character):
+    with pytest.raises(LedgerError, match="printable text"):
+        check_name("a name", character)
+    with pytest.raises(LedgerError, match="printable text"):
+        create_layout({character: ArrayValues("int64", [1])})
+
+
+@pytest.mark.parametrize("character", ["\n", "\x1b", "\x85", "\xa0", "\u200b", "\u2028", "\u202e", "\ue000"])
+def test_ledger_refuses_control_characters(character):
+    with pytest.raises(LedgerError, match="printable text"):
+        Study().commit_operation([0], replace(PUBLICATION, name=f"a{character}b"))
+
+
+def test_ledger_accepts_every_character_that_this_interpreter_prints():
+    assert is_printable("".join(filter(str.isprintable, map(chr, range(sys.maxunicode + 1)))))
+
+
+def test_ledger_accepts_every_name_that_this_interpreter_has_normalized():
+    generator, characters = random.Random(0), list(map(chr, range(sys.maxunicode + 1)))
+    marks = list(filter(unicodedata.combining, characters))
+    decomposed = [unicodedata.normalize("NFD", item) for item in characters if unicodedata.decomposition(item)]
+    for _ in range(5_000):
+        name = "".join(generator.choice(generator.choice([marks, decomposed])) for _ in range(3))
+        assert is_normalized(normalize_name(name)), ascii(name)
+    assert not is_normalized("e\u0301") and not is_normalized(" a")
