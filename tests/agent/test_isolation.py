@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from swarmledger.agent.isolation import ISOLATION_EXIT_CODE, NOT_EXECUTABLE_EXIT_CODE, create_isolated_command
+from swarmledger.agent.runs import create_run
 from swarmledger.agent.site_paths import list_hidden_paths, list_visible_paths
 from swarmledger.site.creation import generate_site, write_site
 from tests.agent.studies import create_study, propose_code
@@ -74,18 +75,7 @@ def test_trainer_of_a_consortium_has_shared_memory_and_no_study_token(create_con
     assert (agent.data_path / "result").read_text() == "['trainer.token'] True"
 
 
-@pytest.mark.parametrize(
-    ("has_other_files", "study_name"),
-    [
-        (False, "first"),
-        (True, "second"),
-        pytest.param(
-            True,
-            "first",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later directory has no mount"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("has_other_files", "study_name"), [(False, "first"), (True, "second"), (True, "first")])
 def test_trainer_sees_no_token_of_another_study(
     create_consortium, create_agent, code_directory, has_other_files, study_name
 ):
@@ -108,16 +98,37 @@ def test_trainer_sees_no_token_of_another_study(
     assert set(result_path.read_text().split()) == {study_name, *other_names}
 
 
-@pytest.mark.parametrize(
-    "other_name",
-    [
-        "api.pem",
-        pytest.param(
-            "notes.txt",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced file loses its mount"),
-        ),
-    ],
-)
+def test_job_on_a_node_without_the_site_sees_no_token_of_another_study(
+    create_consortium, create_agent, code_directory, tmp_path
+):
+    """The stand-in for sbatch runs the job in a mount namespace without the site directory."""
+    consortium, work_path = create_consortium(1), tmp_path / "work"
+    scripts = {
+        "sbatch": """for word; do case "$word" in --wrap=*) command=${word#--wrap=};; esac; done
+            exec unshare -Urm sh -c 'mount -t tmpfs none "$NODE_PATH" && '"$command"
+        """,
+        "squeue": "",
+        "scancel": "",
+    }
+    (bin_path := tmp_path / "bin").mkdir()
+    for name, script in scripts.items():
+        (bin_path / name).write_text(f"#!/bin/sh\n{script}")
+        (bin_path / name).chmod(0o755)
+    work_path.mkdir()
+    (other_run := create_run(work_path / "other")).token_path.touch()
+    (code_directory / "run.sh").write_text("""
+        cd "$WORK_PATH"; test -e trial/result || find * -name '*.token' > trial/new; mv trial/new trial/result
+    """)
+    create_study(consortium, "trial", code_directory, code={"command": ["sh", "run.sh"]})
+    variables = {"PATH": f"{bin_path}:{os.environ['PATH']}", "NODE_PATH": str(consortium[0].path.parent)}
+    config = {"work_directory": str(work_path), "environment": {"WORK_PATH": str(work_path)}}
+    create_agent(consortium[0], "--launcher", "slurm", process_environment=variables, **config).start()
+    wait_until((result_path := work_path / "trial" / "result").exists, "the result")
+    assert other_run.token_path.exists()
+    assert [Path(line).parts[0] for line in result_path.read_text().splitlines()] == ["trial"]
+
+
+@pytest.mark.parametrize("other_name", ["api.pem", "notes.txt"])
 def test_renewed_tls_key_stays_hidden(site_path, tmp_path, other_name):
     (directory := tmp_path / "tls").mkdir()
     for name in ("api.key", other_name):
@@ -130,6 +141,26 @@ def test_renewed_tls_key_stays_hidden(site_path, tmp_path, other_name):
         (directory / "new.key").write_text("secret")
         (directory / "new.key").rename(directory / "api.key")
         assert process.communicate("\n")[0] == ""
+
+
+def test_renewal_through_a_link_hides_only_the_key(site_path, tmp_path):
+    """Kubernetes renews a secret in a new directory. The other entries stay usable."""
+    (directory := tmp_path / "tls" / "first").mkdir(parents=True)
+    (directory / "api.key").write_text("secret")
+    (key_path := tmp_path / "tls" / "api.key").symlink_to("first/api.key")
+    (tmp_path / "tls" / "notes.txt").write_text("notes ")
+    (tmp_path / "tls" / "output").mkdir()
+    with (site_path / "peer.toml").open("a") as file:
+        file.write('api_tls_certificate = "../tls/api.pem"\napi_tls_key = "../tls/api.key"\n')
+    script = "echo started; read line; cd tls; cat notes.txt api.key */api.key; touch output/new; touch new || echo no"
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(create_shell_command(site_path, script), cwd=tmp_path, **options) as process:
+        assert process.stdout.readline() == "started\n"
+        shutil.copytree(directory, directory.with_name("second"))
+        key_path.unlink()
+        key_path.symlink_to("second/api.key")
+        assert process.communicate("\n")[0].split() == ["notes", "no"]
+    assert (tmp_path / "tls" / "output" / "new").exists()
 
 
 def test_secrets_stay_hidden_behind_links_and_after_their_replacement(site_path, tmp_path):

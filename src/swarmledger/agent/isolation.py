@@ -7,6 +7,7 @@ open /proc/PID/root of the peer.
 Only a process with one thread can enter a user namespace. So this file runs as a script, with the standard library.
 """
 
+import contextlib
 import ctypes
 import json
 import os
@@ -25,7 +26,7 @@ _MS_RDONLY, _MS_REMOUNT, _MS_BIND, _MS_REC = 0x1, 0x20, 0x1000, 0x4000
 def create_isolated_command(
     command: Sequence[str], hidden_paths: Sequence[str], visible_paths: Sequence[str]
 ) -> list[str]:
-    """`visible_paths` are directories and links inside `hidden_paths`. A path that does not exist is ignored."""
+    """`visible_paths` are inside `hidden_paths`. A path that does not exist is ignored."""
     return [sys.executable, "-I", "-S", __file__, json.dumps([hidden_paths, visible_paths]), *command]
 
 
@@ -73,27 +74,42 @@ def _enter_namespaces() -> None:
         raise OSError(error_number, f"mapping the user and group IDs: {os.strerror(error_number)}")
 
 
+def _replace_hidden_files(hidden_paths: set[Path], visible_paths: set[Path]) -> tuple[set[Path], set[Path]]:
+    """Hide each file by its directory, whose other entries stay visible. A replaced file would lose its own mount."""
+    directories = {path for path in hidden_paths if path.is_dir()}
+    files, ruled_paths = hidden_paths - directories, directories | visible_paths
+    parents, other_paths = set(), set[Path]()
+    for parent in {path.parent for path in files}:
+        if next((path for path in (parent, *parent.parents) if path in ruled_paths), None) not in directories:
+            if parent == parent.parent:
+                raise OSError("a key or token is directly in /, and needs a subdirectory")
+            parents.add(parent)
+            with contextlib.suppress(PermissionError):
+                other_paths.update(parent.iterdir())
+    return directories | parents, (visible_paths | other_paths) - files
+
+
 def _hide_paths(hidden_paths: set[Path], visible_paths: set[Path]) -> None:
     working_directory = os.getcwd()
+    hidden_paths, visible_paths = _replace_hidden_files(hidden_paths, visible_paths)
     _enter_namespaces()
     links = {path: os.readlink(path) for path in visible_paths if path.is_symlink()}
-    descriptors = {path: os.open(path, os.O_PATH) for path in visible_paths - links.keys() if path.is_dir()}
+    mounted_paths = set(filter(os.path.exists, visible_paths - links.keys()))
+    descriptors = {parent: os.open(parent, os.O_PATH) for parent in {path.parent for path in mounted_paths}}
     covered_paths = []
     # A directory precedes its contents, so the rule of the longest path applies.
-    for path in sorted(hidden_paths | links.keys() | descriptors.keys()):
+    for path in sorted(hidden_paths | links.keys() | mounted_paths):
         if path in hidden_paths:
             if path.is_dir():
                 _mount("swarmledger", path, 0, b"tmpfs")
                 covered_paths.append(path)
-            elif path.exists():
-                _mount(os.devnull, path, _MS_BIND)
         elif not os.path.lexists(path):
             path.parent.mkdir(parents=True, exist_ok=True)
             if path in links:
                 path.symlink_to(links[path])
-            else:
-                path.mkdir()
-                _mount(f"/proc/self/fd/{descriptors[path]}", path, _MS_BIND | _MS_REC)
+            elif os.path.exists(source := f"/proc/self/fd/{descriptors[path.parent]}/{path.name}"):
+                (path.mkdir if os.path.isdir(source) else path.touch)()
+                _mount(source, path, _MS_BIND | _MS_REC)
     # A file that the command wrote there would be lost at its exit.
     for path in covered_paths:
         _mount("", path, _MS_REMOUNT | _MS_BIND | _MS_RDONLY)

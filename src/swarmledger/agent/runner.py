@@ -96,9 +96,11 @@ class Runner:
     def _execute_command(self) -> int:
         command = self._specification.command
         logger.info("starting %s, of the code %s, in %s", command, self._code_hash, self._run.code_path)
-        # A cluster's node may have none of the site's files, and then needs no user namespace.
-        if any(map(os.path.exists, hidden_paths := self._specification.hidden_paths)):
-            hidden_paths = hidden_paths + self._specification.hidden_work_paths
+        hidden_paths = self._specification.hidden_paths and (
+            self._specification.hidden_paths + self._specification.hidden_work_paths
+        )
+        # A cluster's node that has none of these paths needs no user namespace.
+        if any(map(os.path.exists, hidden_paths)):
             command = create_isolated_command(command, hidden_paths, self._specification.visible_paths)
         self._run.mark_process()
         # An orphan then becomes this process's child, whatever its session and its environment.
