@@ -10,7 +10,7 @@ from cryptography import x509
 from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.runs import Run
 from swarmledger.client.http import TOKEN_FILE_VARIABLE, URL_VARIABLE, check_url_encryption, parse_url
-from swarmledger.client.tls import CA_FILE_VARIABLE, read_certificates
+from swarmledger.client.tls import CA_FILE_VARIABLE, PIN_VARIABLE, read_certificates
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import read_text, write_file
 from swarmledger.ledger.members import split_address
@@ -32,6 +32,8 @@ def grant_access(site: Site, config: AgentConfig, run: Run, is_remote: bool) -> 
     if (certificate_path := find_certificate_path(root, config)) is not None:
         write_file(run.path / _CERTIFICATE_NAME, _encode_certificates(certificate_path))
         variables[CA_FILE_VARIABLE] = str(run.path / _CERTIFICATE_NAME)
+        # As for the site's own commands, the certificate's names and dates then do not matter. `url` may be a proxy's.
+        variables[PIN_VARIABLE] = str(int(config.url is None and config.ca_file is None))
     return variables
 
 

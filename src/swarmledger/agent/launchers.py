@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Protocol
 
 from swarmledger.agent.runs import RUN_VARIABLE, Run
@@ -17,6 +18,9 @@ _SLURM_TIMEOUT_SECONDS = 60.0
 # A Slurm controller serves a whole cluster, and its administrators ask for few requests.
 _SQUEUE_INTERVAL_SECONDS = 10.0
 _ENDING_SQUEUE_INTERVAL_SECONDS = 1.0
+_JOB_VARIABLE_PREFIXES = "SLURM_", "SLURMD_", "SRUN_", "PMI_", "PMIX_"
+# These configure Slurm's commands, and describe no job.
+_SLURM_SETTING_VARIABLES = "SLURM_CLUSTERS", "SLURM_CONF", "SLURM_CONF_SERVER", "SLURM_JWT"
 
 
 class Launcher(Protocol):
@@ -37,6 +41,9 @@ class LocalLauncher:
         self._children: list[subprocess.Popen[bytes]] = []
 
     def start_run(self, run: Run, sbatch_options: Sequence[str]) -> None:
+        # `srun` in command_prefix starts a step of the agent's job, and sets that step's variables.
+        is_job_step = (specification := run.read_specification()) and Path(specification.command[0]).name == "srun"
+        environment = dict(os.environ) if is_job_step else _create_environment_without_job()
         with open(run.lock_path, "ab") as lock_file, open(run.log_path, "ab") as log_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             process = subprocess.Popen(
@@ -44,7 +51,7 @@ class LocalLauncher:
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
-                env=os.environ | {RUN_VARIABLE: str(run.path)},
+                env=environment | {RUN_VARIABLE: str(run.path)},
                 pass_fds=[lock_file.fileno()],
                 start_new_session=True,
             )
@@ -117,13 +124,25 @@ def _create_runner_command(run: Run) -> list[str]:
     return [sys.executable, "-P", "-m", "swarmledger.agent.runner", str(run.path)]
 
 
+def _create_environment_without_job() -> dict[str, str]:
+    """Omit the Slurm job in which the agent may run. Lightning would wait for its tasks, and sbatch would copy it."""
+    if "SLURM_JOB_ID" not in os.environ:
+        return dict(os.environ)
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if name in _SLURM_SETTING_VARIABLES or not name.startswith(_JOB_VARIABLE_PREFIXES)
+    }
+
+
 def _get_job_name(run: Run) -> str:
     return f"swarmledger-{run.path.name}"
 
 
 def _run_slurm_command(*words: str) -> str:
     # These variables are the user's default filters, which would hide a job.
-    environment = {name: value for name, value in os.environ.items() if not name.startswith(("SQUEUE_", "SCANCEL_"))}
+    variables = _create_environment_without_job().items()
+    environment = {name: value for name, value in variables if not name.startswith(("SQUEUE_", "SCANCEL_"))}
     try:
         result = subprocess.run(
             words,

@@ -24,6 +24,8 @@ RUN_VARIABLE = "SWARMLEDGER_RUN_DIRECTORY"
 KILL_TIMEOUT_SECONDS = 10.0
 """The time from SIGTERM to SIGKILL."""
 _RUNS_NAME = "runs"
+# The copy of the newest run's result in the study's directory, because the operator may delete the runs.
+_LAST_RESULT_NAME = "last-result.json"
 
 RecordT = TypeVar("RecordT")
 
@@ -108,7 +110,8 @@ class Run:
         return _read_record(self._result_path, RunResult)
 
     def write_result(self, result: RunResult) -> None:
-        write_file(self._result_path, msgspec.json.encode(result), overwrite=True)
+        for path in (self._result_path, self.path.parents[1] / _LAST_RESULT_NAME):
+            write_file(path, msgspec.json.encode(result), overwrite=True)
 
     def kill_processes(self) -> bool:
         """Send SIGKILL to this machine's other processes of the run, and return whether there were any."""
@@ -138,11 +141,19 @@ def find_newest_run(study_directory: Path) -> Run | None:
     return next(map(Run, sorted(paths, reverse=True)), None)
 
 
+def read_last_result(study_directory: Path) -> RunResult | None:
+    """A runner of release 0.5.0 writes no copy."""
+    if result := _read_record(study_directory / _LAST_RESULT_NAME, RunResult):
+        return result
+    return run.read_result() if (run := find_newest_run(study_directory)) else None
+
+
 def create_run(study_directory: Path) -> Run:
     """The name's random part makes it unique among a cluster's jobs."""
     newest_run = find_newest_run(study_directory)
     number = int(newest_run.path.name.partition("-")[0]) + 1 if newest_run else 1
     study_directory.mkdir(mode=0o700, exist_ok=True)
+    (study_directory / _LAST_RESULT_NAME).unlink(missing_ok=True)
     path = study_directory / _RUNS_NAME / f"{number:08d}-{secrets.token_hex(6)}"
     path.mkdir(parents=True)
     return Run(path)

@@ -16,7 +16,7 @@ class SlotRequest(NamedTuple):
     study_name: str
     is_viable: bool
     has_committed_round: bool
-    """A study in progress ranks before a new one, which therefore interrupts no training."""
+    """See `peer.agents.is_in_progress`. Such a study ranks before a new one, which therefore interrupts no training."""
     has_run: bool
 
 

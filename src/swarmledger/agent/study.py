@@ -11,7 +11,14 @@ from swarmledger.agent.access import find_certificate_path, grant_access, revoke
 from swarmledger.agent.config import AgentConfig
 from swarmledger.agent.launchers import Launcher
 from swarmledger.agent.permission import CURRENT_STATES, ENDED_STATES, can_start_trainer, find_prohibition
-from swarmledger.agent.runs import KILL_TIMEOUT_SECONDS, RunResult, RunSpecification, create_run, find_newest_run
+from swarmledger.agent.runs import (
+    KILL_TIMEOUT_SECONDS,
+    RunResult,
+    RunSpecification,
+    create_run,
+    find_newest_run,
+    read_last_result,
+)
 from swarmledger.agent.site_paths import list_hidden_paths, list_hidden_work_paths, list_visible_paths
 from swarmledger.agent.slots import SlotRequest
 from swarmledger.client.http import ApiConnection
@@ -46,10 +53,12 @@ class StudyTrainer:
         self._run = find_newest_run(work_path)
         self.specification = self._run.read_specification() if self._run else None
         """That of the run that may be alive."""
-        self._result = self._run.read_result() if self._run and not self.specification else None
+        self._result = None if self.specification else read_last_result(work_path)
         self._status: dict[str, Any] | None = None
         """The newest one with a current ledger."""
         self._is_status_fresh = False
+        self._is_in_progress = True
+        """The study's rank for a slot. Before a current status, only an adopted run requests one."""
         self._awaits_admission = False
         """Whether the site is a learner that has approved the code. Its report can make the admission due."""
         self._revoked_at: datetime.datetime | None = None
@@ -79,10 +88,11 @@ class StudyTrainer:
         return status is None or (can_start_trainer(status) and bool(status["code"] and status["code"]["is_approved"]))
 
     def create_slot_request(self) -> SlotRequest | None:
-        if self._status is None or self._find_idle_state() not in ("waiting", "restarting"):
+        is_adopted = self._status is None and self.specification is not None and not self._has_ended
+        if not is_adopted and self._find_idle_state() not in ("waiting", "restarting"):
             return None
         is_viable = time.monotonic() < self._viable_at + _VIABILITY_TIMEOUT_SECONDS
-        return SlotRequest(self.name, is_viable, self._status["committed_round"] > 0, self.specification is not None)
+        return SlotRequest(self.name, is_viable, self._is_in_progress, self.specification is not None)
 
     def exchange_status(self, is_exiting: bool = False) -> None:
         """Send the report, and read the study's status."""
@@ -104,6 +114,8 @@ class StudyTrainer:
             self._stop_forbidden_run(reason)
         if status["state"] in CURRENT_STATES:
             self._record_status(status)
+            # A peer of release 0.5.0 omits the field.
+            self._is_in_progress = response.get("is_in_progress", status["committed_round"] > 0)
         if self._run and self.specification:
             # The specification of an earlier release has no certificate_path.
             path = self.specification.certificate_path or find_certificate_path(Site(self._root.path), AgentConfig())
@@ -122,11 +134,11 @@ class StudyTrainer:
                 self._stop_forbidden_run(reason)
 
     def apply_assignment(self, has_slot: bool) -> None:
-        """A trainer ends by itself after the finish. One without a status yet is left alone."""
+        """A trainer ends by itself after the finish."""
         if self._has_ended:
             if self._run and not self._run.has_started and self._status and not can_start_trainer(self._status):
                 self.stop_run("the study has ended")
-        elif has_slot or self._status is None:
+        elif has_slot:
             self._assigned_at = time.monotonic()
         elif time.monotonic() > self._assigned_at + _PREEMPTION_DELAY_SECONDS:
             self.stop_run("another study has its slot")

@@ -8,7 +8,7 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response, get_view, read_json_body
 from swarmledger.api.monitoring import describe_status
 from swarmledger.errors import RequestError
-from swarmledger.peer.agents import is_viable
+from swarmledger.peer.agents import is_in_progress, is_viable
 from swarmledger.peer.queries import refuse_evaluator
 from swarmledger.protocol.agent_report import AgentReport, AgentState
 
@@ -29,7 +29,9 @@ async def put_report(request: web.Request) -> web.Response:
             raise RequestError("bad_request", f"{report.state!r} is not the state of an agent")
         request.app[PEER].trainer.record_agent_report(AgentReport(state, report.exit_code), request.app[PEER].now)
     view = get_view(request)
-    return create_json_response({"status": describe_status(view), "is_viable": is_viable(view)})
+    return create_json_response(
+        {"status": describe_status(view), "is_viable": is_viable(view), "is_in_progress": is_in_progress(view)}
+    )
 
 
 FULL_ROUTES = [web.put("/v1/agent", put_report)]

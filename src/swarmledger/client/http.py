@@ -22,7 +22,7 @@ from urllib.parse import urlsplit
 
 from swarmledger.channels import OPEN_PATH
 from swarmledger.client.handover import Channel, ChannelPool
-from swarmledger.client.tls import CA_FILE_VARIABLE, PinnedCertificate, TrustedAuthorities, Verification
+from swarmledger.client.tls import CA_FILE_VARIABLE, PIN_VARIABLE, PinnedCertificate, TrustedAuthorities, Verification
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import read_token, read_toml
 from swarmledger.plain_http import check_plain_http_host
@@ -107,10 +107,12 @@ class ApiConnection:
         if address is None:
             raise SwarmLedgerError(f"{URL_VARIABLE} must be http://HOST:PORT or https://HOST:PORT, got {url!r}")
         check_url_encryption(url.strip(), environment)
-        verification = None
+        verification: Verification | None = None
         if urlsplit(url.strip()).scheme == "https":
             ca_file = environment.get(CA_FILE_VARIABLE)
-            verification = TrustedAuthorities(Path(ca_file).absolute() if ca_file else None)
+            ca_path = Path(ca_file).absolute() if ca_file else None
+            is_pinned = environment.get(PIN_VARIABLE) == "1"
+            verification = PinnedCertificate(ca_path) if ca_path and is_pinned else TrustedAuthorities(ca_path)
         connection = cls(*address, read_token(Path(token_file)), Path(token_file).parent, verification)
         connection._plain_http_environment = dict(environment)
         return connection

@@ -13,6 +13,8 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import read_text
 
 CA_FILE_VARIABLE = "SWARMLEDGER_CA_FILE"
+PIN_VARIABLE = "SWARMLEDGER_PIN_CERTIFICATE"
+"""The agent sets it to 1 if the file of `CA_FILE_VARIABLE` is its copy of the API's own certificate."""
 RENEWAL_TIMEOUT_SECONDS = 300.0
 _MAX_FILE_BYTES = 16 * 1024 * 1024
 _CERTIFICATE_PATTERN = re.compile(f"{ssl.PEM_HEADER}[A-Za-z0-9+/=\\s]+{ssl.PEM_FOOTER}")

@@ -1,13 +1,16 @@
 """The checks of this site: its peer, disk, link rate and trainer. They also list the members to probe."""
 
 import dataclasses
+import datetime
 import shutil
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal, NamedTuple
 
 import msgspec
+from cryptography import x509
 
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
+from swarmledger.client.tls import read_certificates
 from swarmledger.doctor.rollback_evidence import describe_marker_removal, describe_witness_problem
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.members import Member
@@ -21,6 +24,7 @@ from swarmledger.text import format_bytes, format_duration, format_rate
 
 Outcome = Literal["ok", "unknown", "warning", "failed"]
 
+_CERTIFICATE_WARNING_PERIOD = datetime.timedelta(days=14)
 _CHECK_BY_WARNING_CODE = {
     "disk_stalled": "disk",
     "disk_full": "disk",
@@ -98,6 +102,7 @@ def inspect_site(site: Site, extra_members: Sequence[Member], timeout_seconds: f
     for name, problem in (("markers", describe_marker_removal()), ("vote_witness", describe_witness_problem(site))):
         if problem is not None:
             inspection.checks.append(Check(name, "warning", problem))
+    inspection.checks += _check_certificate(site)
     inspection.members += extra_members
     listed_members = extra_members if inspection.is_running else inspection.members
     targets = [Target(member.name, format_fingerprint(member.key), member.address) for member in listed_members]
@@ -105,6 +110,25 @@ def inspect_site(site: Site, extra_members: Sequence[Member], timeout_seconds: f
     targets_by_fingerprint.pop(format_fingerprint(inspection.key), None)
     inspection.targets = list(targets_by_fingerprint.values())
     return inspection
+
+
+def _check_certificate(site: Site) -> Iterator[Check]:
+    """This site's own commands ignore the certificate's dates, and a trainer that verifies it does not."""
+    if (tls_paths := site.resolve_tls_paths()) is None:
+        return
+    try:
+        certificate = x509.load_pem_x509_certificate(read_certificates(tls_paths[0])[0].encode())
+    except (SwarmLedgerError, ValueError) as error:
+        yield Check("certificate", "failed", f"cannot read api_tls_certificate: {error}")
+        return
+    starts_at, ends_at = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    now, date_format = datetime.datetime.now(datetime.UTC), "%Y-%m-%d %H:%M UTC"
+    if starts_at <= now <= ends_at:
+        is_due = ends_at - now < min(_CERTIFICATE_WARNING_PERIOD, (ends_at - starts_at) / 4)
+        yield Check("certificate", "warning" if is_due else "ok", f"{tls_paths[0]} expires at {ends_at:{date_format}}")
+    else:
+        cause = f"expired at {ends_at:{date_format}}" if now > ends_at else f"starts at {starts_at:{date_format}}"
+        yield Check("certificate", "failed", f"{tls_paths[0]} {cause}, so trainers that verify it stop; replace it")
 
 
 def _is_about_training(check: Check) -> bool:

@@ -4,6 +4,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.agent_report import AgentState
 from swarmledger.protocol.reports import DataStatus, TrainerState
+from swarmledger.versions import SLOT_RANK_VERSION
 
 
 def list_member_statuses(view: PeerView) -> dict[Key, DataStatus]:
@@ -29,6 +30,19 @@ def is_viable(view: PeerView) -> bool:
     ready_keys = training_keys.union(key for key, status in statuses.items() if status.has_had_trainer)
     min_ready_count = 0 if view.history.last_updates else state.settings.min_ready_trainers or 0
     return len(training_keys) >= state.min_updates and len(ready_keys) >= min_ready_count
+
+
+def is_in_progress(view: PeerView) -> bool:
+    """Return whether the study has merged, and so gets a slot before a new one.
+
+    Release 0.5.0 counts every round. Two sites that rank their studies differently wait for each other permanently, so
+    that rule applies if a member may run that release.
+    """
+    members, history = view.state.members, view.history
+    if history.last_updates or not view.state.round:
+        return bool(history.last_updates)
+    versions = (seen.status.protocol_versions[1] for key, seen in view.get_online_members().items() if key != view.key)
+    return not history.is_complete or members.group_count > 1 or any(item < SLOT_RANK_VERSION for item in versions)
 
 
 def is_study_queued(view: PeerView) -> bool:
