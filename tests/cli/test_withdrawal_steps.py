@@ -176,13 +176,14 @@ def test_printed_steps_keep_the_unaffected_final_model(create_consortium, cli): 
     pause_study(cli, study)
     apply_change(cli, study.peers[:3], "study", "revert", "--round", base_round)
     arguments = "audit", study[0].path, "--without", study[3].name
-    assert cli.get_json(*arguments)["deletion_steps"][0]["unaffected_rounds"] == [base_round - 2, base_round - 1]
-
     run_printed_command(cli, f"swarmledger study finish {study[0].path}", roots)
-    output = cli.get_output(*arguments)
-    assert f"the unaffected rounds {study.get_committed_round()}, " in output
-    export_command, deletion_command = list_printed_commands(output)
-    cli.get_output(*shlex.split(export_command)[1:])
-    run_printed_command(cli, deletion_command, roots)
-    wait_until(lambda: not list_model_paths(roots[0], model_hashes), "the deletion")
-    assert Path(shlex.split(export_command)[-1]).read_bytes() == final_model
+    for rounds, message in ((base_round, "has the newest model"), ("1-999", "round 999 is not committed")):
+        exit_code, _, error = cli.invoke("study", "drop", study[0].path, rounds)
+        assert exit_code == 1 and message in error
+    (command,) = list_printed_commands(cli.get_output(*arguments))
+    run_printed_command(cli, command, roots)
+    wait_until(lambda: not any(list_model_paths(root, model_hashes) for root in roots), "the deletion")
+    assert cli.get_json(*arguments)["affected_rounds"] == {}
+    assert study[0].get_model(study.get_committed_round()) == final_model
+    assert all(study[0].get_model(number) for number in range(base_round))
+    cli.get_output("verify", roots[0])

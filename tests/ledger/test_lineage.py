@@ -5,17 +5,27 @@ import random
 import shlex
 from types import SimpleNamespace
 
+import click
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from swarmledger.cli.assignments import parse_values, split_assignments
+from swarmledger.cli.options import parse_round_range
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SetSettings
+from swarmledger.ledger.governance import (
+    AddMember,
+    DropModels,
+    RemoveMember,
+    ReplaceMember,
+    SetFormatVersion,
+    SetLifecycle,
+    SetSettings,
+)
 from swarmledger.ledger.history import History, Snapshot
 from swarmledger.ledger.settings import parse_settings, update_settings
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.site import withdrawal
+from swarmledger.text import format_ranges
 from tests.ledger.builders import Study
 
 POLICY = {"keep_before_first_contribution": True}
@@ -156,15 +166,14 @@ def test_reverted_model_is_prescribed_only_as_the_last_one_and_with_a_note(find_
 
 
 def apply_deletion_steps(study, result):
-    """Return the rounds that the steps export."""
-    exported_rounds = []
     for arguments in (shlex.split(step["command"]) for step in result["deletion_steps"]):
-        if arguments[1] == "export":
-            exported_rounds.append(int(arguments[4]))
-            assert exported_rounds[-1] in study.history.retained.model_hashes
+        if arguments[1:3] == ["study", "upgrade"]:
+            study.commit_change(SetFormatVersion(6))
         else:
-            study.commit_change(SetSettings(parse_values(split_assignments(arguments[4:]), {})))
-    return exported_rounds
+            assert arguments[1:3] == ["study", "drop"]
+            study.commit_change(
+                DropModels(tuple(number for text in arguments[4:] for number in parse_round_range(text)))
+            )
 
 
 def test_deletion_of_an_affected_base_model_keeps_the_others(find_model):
@@ -176,30 +185,34 @@ def test_deletion_of_an_affected_base_model_keeps_the_others(find_model):
     assert 0 in study.history.retained.model_hashes
 
 
-def withdraw_third_site(find_model, merged_site_counts, target_round):
-    """Return the retained rounds before `target_round`, and those that the steps export."""
-    study = Study(4, retention=POLICY | {"keep_last": 20})
+@pytest.mark.parametrize("format_version", [5, 6])
+@pytest.mark.parametrize("is_finished", [False, True])
+@pytest.mark.parametrize(
+    ("merged_site_counts", "target_round"), [([1, 2, 3, 3], 2), ([1, 2, 3, 4], 2), ([1, 1, 2, 3, 3, 4], 3)]
+)
+def test_deletion_drops_exactly_the_affected_models(
+    find_model, merged_site_counts, target_round, is_finished, format_version
+):
+    """With [1, 2, 3, 4], no retention policy keeps round 1, which is a base model, and drops round 3, which is too."""
+    study = Study(4, format_version, retention=POLICY | {"keep_last": 20})
     for site_count in merged_site_counts:
         study.commit_entry(merge_updates(study, range(site_count)))
     study.commit_change(RemoveMember("site-2", study.keys[2]))
     study.commit_entry(study.create_revert(target_round))
-    result = find_model(study, "site-2")
-    exported_rounds = apply_deletion_steps(study, result)
-    assert ["export them first" in note for note in result["notes"]] == ([True] if exported_rounds else [])
+    if is_finished:
+        study.commit_change(SetLifecycle("finish"))
+    apply_deletion_steps(study, find_model(study, "site-2"))
     assert study.state.settings == study.genesis.settings and find_model(study, "site-2")["affected_rounds"] == {}
-    return [number for number in study.history.retained.model_hashes if number < target_round], exported_rounds
+    assert set(study.history.retained.model_hashes.values()) == set(study.history.model_hashes[: target_round + 1])
 
 
-@pytest.mark.parametrize(
-    ("merged_site_counts", "target_round", "expected_rounds"),
-    [([1, 2, 3, 3], 2, ([0, 1], [])), ([1, 2, 3, 4], 2, ([0], [1])), ([1, 1, 2, 3, 3, 4], 3, ([0, 2], []))],
-)
-def test_deletion_keeps_the_other_base_models_or_exports_them(
-    find_model, merged_site_counts, target_round, expected_rounds
-):
-    assert withdraw_third_site(find_model, merged_site_counts, target_round) == expected_rounds
+@pytest.mark.parametrize("seed", range(20))
+def test_printed_ranges_parse_to_their_rounds(seed):
+    rounds = sorted((generator := random.Random(seed)).sample(range(30), generator.randint(1, 30)))
+    assert [number for text in format_ranges(rounds) for number in parse_round_range(text)] == rounds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no keep_every keeps round 1 and drops round 3")
-def test_deletion_keeps_a_base_model_whose_round_divides_an_affected_one(find_model):
-    assert withdraw_third_site(find_model, [1, 2, 3, 4], 2) == ([0, 1], [])
+@pytest.mark.parametrize("text", ["", "-1", "3-", "5-4", "1-2-3", "1,2", " 1", "\u0663", "9" * 5000])
+def test_malformed_range_is_refused(text):
+    with pytest.raises(click.UsageError, match="ROUNDS must be"):
+        parse_round_range(text)

@@ -15,6 +15,7 @@ from swarmledger.ledger.governance import (
     AddEvaluator,
     AddMember,
     Change,
+    DropModels,
     RemoveMember,
     ReplaceMember,
     SetFormatVersion,
@@ -38,8 +39,9 @@ from swarmledger.site.directory import parse_new_member
 
 
 class _ProposalBody(msgspec.Struct, forbid_unknown_fields=True):
-    type: Literal["add", "remove", "replace", "set", "pause", "resume", "finish", "revert", "upgrade"]
+    type: Literal["add", "remove", "replace", "set", "pause", "resume", "finish", "revert", "upgrade", "drop"]
     round: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    rounds: list[Annotated[int, msgspec.Meta(ge=0)]] = []
     member: str = ""
     record: dict[str, Any] = {}
     settings: dict[str, Any] = {}
@@ -70,7 +72,11 @@ async def create_proposal(request: web.Request) -> web.Response:
         raise RequestError("invalid_proposal", '"exclude_outdated" needs a proposal of type "upgrade"')
     if body.role == "evaluator" and (body.type != "add" or body.site_id is not None):
         raise RequestError("invalid_proposal", 'the role "evaluator" needs a proposal of type "add" without "site_id"')
+    if bool(body.rounds) != (body.type == "drop"):
+        raise RequestError("invalid_proposal", 'a proposal of type "drop" needs "rounds", which no other type takes')
     refuse_evaluator(peer)
+    if body.rounds:
+        await require_history(peer, min(body.rounds))
     if body.type in ("add", "replace"):
         # The site IDs follow from all earlier admissions.
         await require_history(peer, 0 if peer.history.departures else peer.history.first_round)
@@ -141,6 +147,8 @@ def _create_change(peer: Peer, body: _ProposalBody) -> Change:
             check_best_mode(body.settings)
             check_retention_keys(body.settings)
             return approvals.create_settings_change(peer, body.settings)
+        case "drop":
+            return DropModels(tuple(sorted(set(body.rounds))))
         case "upgrade":
             return SetFormatVersion(LEDGER_FORMAT_VERSION, body.exclude_outdated)
         case "revert" if not peer.history.genesis.is_consortium:

@@ -9,10 +9,19 @@ import msgspec
 
 from swarmledger.cli import studies
 from swarmledger.cli.assignments import find_value, parse_values, split_assignments
-from swarmledger.cli.options import INPUT_FILE, ROUND_NUMBER, json_option, parse_proposal_id, role_option, site_argument
+from swarmledger.cli.options import (
+    INPUT_FILE,
+    ROUND_NUMBER,
+    json_option,
+    parse_proposal_id,
+    parse_round_range,
+    role_option,
+    site_argument,
+)
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table
 from swarmledger.cli.proposal_output import print_proposal, print_proposals
 from swarmledger.client.http import ApiConnection
+from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.genesis import format_member
 from swarmledger.ledger.members import normalize_name
 from swarmledger.ledger.settings import flatten_table
@@ -115,7 +124,7 @@ def show_settings(site_directory: Path, as_json: bool) -> None:
         print_json(settings)
         return
     lifecycle = "finished" if state.is_finished else "paused" if state.configuration.is_paused else "open"
-    print_line(f"The study {state.study_id.hex()} is {lifecycle} after round {state.round}.")
+    print_line(f"The study {state.study_id.hex()} is {lifecycle} after round {state.final_round}.")
     print_fields(
         {
             key: None if value is None else json.dumps(value, ensure_ascii=False)
@@ -155,6 +164,22 @@ def revert_study(site_directory: Path, round_number: int, as_json: bool) -> None
     The model is not pruned while the proposal is pending. The ledger keeps the rounds in between.
     """
     _propose_change(site_directory, {"type": "revert", "round": round_number}, as_json)
+
+
+@study_command.command("drop")
+@site_argument
+@click.argument("round_texts", metavar="ROUNDS...", nargs=-1, required=True)
+@json_option
+def drop_models(site_directory: Path, round_texts: tuple[str, ...], as_json: bool) -> None:
+    """Propose and approve that every member deletes the models of some rounds. This cannot be undone.
+
+    ROUNDS are numbers and inclusive ranges, such as 3 7-12. A study cannot drop its newest model.
+    """
+    ranges = list(map(parse_round_range, round_texts))
+    newest_round = ApiConnection.from_site(site_directory).request_json("GET", "/v1/status")["committed_round"]
+    if (last_round := max(item[-1] for item in ranges)) > newest_round:
+        raise SwarmLedgerError(f"round {last_round} is not committed; the newest round is {newest_round}")
+    _propose_change(site_directory, {"type": "drop", "rounds": sorted(set[int]().union(*ranges))}, as_json)
 
 
 @study_command.command("upgrade")

@@ -48,6 +48,13 @@ class NumberRange(click.FloatRange):
         return number
 
 
+def parse_round_range(text: str) -> range:
+    match = re.fullmatch("([0-9]{1,18})(?:-([0-9]{1,18}))?", text)
+    if not (rounds := match and range(int(match[1]), int(match[2] or match[1]) + 1)):
+        raise click.UsageError(f"ROUNDS must be a round number or an ascending range such as 7-12, got {text!r}")
+    return rounds
+
+
 def parse_proposal_id(text: str) -> str:
     proposal_id = text.strip().lower()
     if not re.fullmatch("[0-9a-f]{1,64}", proposal_id):

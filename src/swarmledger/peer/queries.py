@@ -204,7 +204,10 @@ async def get_round(peer: Peer, round_number: int, wait_seconds: float = 0) -> d
 
 
 async def get_latest_round(peer: Peer) -> dict[str, Any]:
-    """Return the newest entry, once a poll has shown that no later one was committed before the call."""
+    """Return the newest entry, once a poll has shown that no later one was committed before the call.
+
+    A finished study returns that of its `final_round`, which needs no majority because it never changes.
+    """
     history, detector, latest_round = peer.history, peer.replica.detector, peer.replica.latest_round
     refuse_if_forked(peer)
     if not history.state.is_finished:
@@ -223,7 +226,7 @@ async def get_latest_round(peer: Peer) -> dict[str, Any]:
         known_round = max(poll.latest_round or 0, *(seen.status.committed_round for seen in detector.online.values()))
         if not await peer.stepper.wait_until(lambda: history.state.round >= known_round, detector.timeout_seconds):
             raise RequestError("recovering", f"this peer is fetching the entries up to round {known_round}")
-    return await get_round(peer, history.state.round)
+    return await get_round(peer, history.state.final_round)
 
 
 async def open_round_model(peer: Peer, round_number: int, wait_seconds: float = 0) -> StoredModel:

@@ -102,7 +102,9 @@ def select_round(reader: SiteReader, round_number: int | None) -> int:
     """Return `round_number`, by default the newest. Require a whole ledger that has it."""
     reader.check_database()
     reader.check_history(0)
-    return int(reader.describe_round(reader.committed_round if round_number is None else round_number)["round"])
+    return int(
+        reader.describe_round(reader.history.state.final_round if round_number is None else round_number)["round"]
+    )
 
 
 def _create_cell(key: ScoreKey, values: list[float | None]) -> FoldCell:

@@ -25,9 +25,8 @@ from swarmledger.site.studies import list_founded_paths
 from swarmledger.site.withdrawal_steps import (
     DeletionStep,
     create_audit_step,
+    list_dropping_steps,
     list_ending_steps,
-    list_lost_base_rounds,
-    list_pruning_steps,
 )
 from swarmledger.text import format_list
 
@@ -68,8 +67,9 @@ class _Study:
 
     def list_affected_rounds(self) -> list[int]:
         rounds = list(filter(self.has_contribution, self.list_retained_rounds()))
-        if self.history.state.is_finished and not self.reader.site.config.is_consortium_study:
-            # No ledger records the deletion of a standalone study's models.
+        state, is_standalone = self.history.state, not self.reader.site.config.is_consortium_study
+        if state.is_finished and is_standalone and (self.is_newest_model_affected or not self.model_hashes):
+            # No ledger records that a standalone study's sites have deleted all of its models.
             return [number for number in rounds if self.history.model_hashes[number] in self.model_hashes]
         return rounds
 
@@ -204,11 +204,11 @@ def _has_affected_source(study: _Study, other: _Study) -> bool:
 
 
 def _list_deletion_steps(study: _Study, audit_options: Sequence[str], needs_repetition: bool) -> list[DeletionStep]:
-    site, history, affected_rounds = study.reader.site, study.history, set(study.list_affected_rounds())
+    site, history, affected_rounds = study.reader.site, study.history, study.list_affected_rounds()
     if not affected_rounds:
         return []
-    if not (history.state.is_finished or study.is_newest_model_affected):
-        return list_pruning_steps(site, history, affected_rounds)
+    if not study.is_newest_model_affected:
+        return list_dropping_steps(site, history, affected_rounds)
     if needs_repetition:
         return [create_audit_step(site, history, audit_options)]
     return list_ending_steps(site, history, study.list_unaffected_rounds())
@@ -327,12 +327,6 @@ def _list_notes(study: _Study) -> list[str]:
     if names := [member.name for member in history.state.members if member.key in keys]:
         if not history.state.is_finished:
             notes.append(f"Remove these members of {study.name} first, and repeat this audit: {format_list(names)}.")
-    if not (history.state.is_finished or study.is_newest_model_affected):
-        if rounds := list_lost_base_rounds(history, set(study.list_affected_rounds())):
-            notes.append(
-                f"The deletion also drops these rounds of {study.name}, which another site's withdrawal would need, "
-                f"so its steps export them first: {', '.join(map(str, rounds))}."
-            )
     for new_key, old_key in history.replaced_keys.items():
         if (new_key in keys) != (old_key in keys):
             other_key = old_key if new_key in keys else new_key
