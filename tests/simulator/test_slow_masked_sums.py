@@ -9,7 +9,13 @@ from simulator.runtime import SimulatedRuntime
 from swarmledger.round.secure.backup import MaskedSumBackup
 from swarmledger.storage import masked_sums
 from swarmledger.storage.masked_sums import MaskedSumWriter
-from tests.simulator.scenarios import assert_scenario_passes, get_latest_entry, wait_for_more_rounds
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    get_latest_entry,
+    wait_for_more_rounds,
+    wait_until,
+    withhold_merged_chunks,
+)
 
 
 def test_secure_round_waits_for_disks_that_save_the_masked_sums_slowly(monkeypatch):
@@ -60,10 +66,9 @@ def test_secure_round_waits_for_disks_whose_writeback_of_the_masked_sums_is_slow
     assert_scenario_passes(run_scenario, 3, parameter_count=20_000, secure_aggregation=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no plan replaces a holder whose disk makes progress")
-def test_secure_round_does_without_the_only_slow_disk(monkeypatch):
-    """One of five disks writes a chunk every 10 s, and holds about 48 of the model's 80 chunks."""
-    write_chunks, slow_disks = MaskedSumBackup._write_chunks, []
+def delay_saves(monkeypatch, sites):
+    """Make the disks of `sites` write a chunk every 10 s. Each holds about 48 of the model's 80 chunks."""
+    write_chunks, slow_disks = MaskedSumBackup._write_chunks, [site.disk for site in sites]
 
     async def write_slowly(backup, writer, chunks, indices):
         for index in indices:
@@ -72,10 +77,31 @@ def test_secure_round_does_without_the_only_slow_disk(monkeypatch):
                 return False
         return True
 
-    async def run_scenario(study):
-        slow_disks.append(study.sites[-1].disk)
-        await wait_for_more_rounds(study, 1, timeout_seconds=150)
-        assert len(get_latest_entry(study).updates) == 5
-
     monkeypatch.setattr(MaskedSumBackup, "_write_chunks", write_slowly)
+
+
+@pytest.mark.parametrize(("member_count", "slow_count"), [(3, 1), (5, 1), (5, 2)])
+def test_secure_round_does_without_a_minority_of_slow_disks(monkeypatch, member_count, slow_count):
+    async def run_scenario(study):
+        delay_saves(monkeypatch, study.sites[-slow_count:])
+        await wait_for_more_rounds(study, 1, timeout_seconds=30)
+        assert len(get_latest_entry(study).updates) == member_count
+
+    assert_scenario_passes(run_scenario, member_count, parameter_count=20_000, secure_aggregation=True)
+
+
+def test_list_that_was_decided_without_two_slow_disks_survives_a_power_loss_of_all_members(monkeypatch):
+    async def run_scenario(study):
+        delay_saves(monkeypatch, study.sites[-2:])
+        for site in study.sites:
+            await wait_until(study, lambda site=site: site.peer, "the start")
+            withhold_merged_chunks(site)
+        await wait_until(study, lambda: study.checker.state.masked_list, "the decision")
+        for site in study.sites:
+            site.stop_process(loses_power=True)
+        for site in study.sites:
+            study.start_site(site)
+        await wait_for_more_rounds(study, 1, timeout_seconds=60)
+        assert get_latest_entry(study).round == 1 and len(get_latest_entry(study).updates) == 5
+
     assert_scenario_passes(run_scenario, 5, parameter_count=20_000, secure_aggregation=True)

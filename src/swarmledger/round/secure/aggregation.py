@@ -7,6 +7,7 @@
 | Reduce | Owners add the masked chunks, and copy and save the sums. After the decision they unmask them |
 """
 
+import logging
 from collections.abc import Hashable, Iterable
 
 import msgspec
@@ -34,6 +35,8 @@ from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import Submission
 from swarmledger.round.workspace import BufferSizes
 from swarmledger.storage.scratch import Scratch
+
+logger = logging.getLogger(__name__)
 
 
 class MaskedAggregation:
@@ -79,6 +82,10 @@ class MaskedAggregation:
         self._backup = MaskedSumBackup(state.round + 1, inputs, self._seeds, services)
         self._reducer: MaskedReducer | None = None
         """The last reducer that was created at the current scale."""
+        self._lagging_since: dict[bytes, float] = {}
+        """By plan ID, since when the other members' files have sufficed while this peer's save was pending."""
+        self._unsaved_plan_ids: set[bytes] = set()
+        """The plans that this peer reports as stored, although it holds them only in memory so far."""
 
     @property
     def is_encoding_known(self) -> bool:
@@ -90,9 +97,10 @@ class MaskedAggregation:
 
     @property
     def stored_plan_id(self) -> bytes | None:
-        if (reducer := self._reducer) and reducer.has_masked_sums and reducer.plan_id in self._backup.saved_plan_ids:
-            return reducer.plan_id
-        return None
+        if (reducer := self._reducer) is None or not reducer.has_masked_sums:
+            return None
+        is_stored = reducer.plan_id in self._backup.saved_plan_ids or reducer.plan_id in self._unsaved_plan_ids
+        return reducer.plan_id if is_stored else None
 
     def apply_directive(self, directive: Directive) -> Directive:
         """A decided list overrides the directive of a leader that has not learned of it."""
@@ -144,6 +152,7 @@ class MaskedAggregation:
         self._seeds.fetch_shares(sites | (reducer.listed_sites if reducer else {}))
         if reducer is not None:
             self._backup.save_plan(reducer.plan_id, reducer.listed_sites, reducer.masked_sum_id, reducer.held_chunks)
+            self._review_pending_save(reducer)
             if reducer.free_inputs():
                 context = self._services.context
                 for scratch in (self._services.workspace.input_scratch, self._pair_masks.scratch):
@@ -175,6 +184,21 @@ class MaskedAggregation:
         self._publisher.close()
         self._backup.close(is_committed=is_committed)
         self._seeds.fetch_shares({})
+
+    def _review_pending_save(self, reducer: MaskedReducer) -> None:
+        """A slow disk holds the decision for one failure timeout after the other members' files suffice.
+
+        The first holder of a sum that reports an unsaved plan has seen the report of one that saved it. So every sum
+        and enough shares survive a power loss of all members.
+        """
+        plan_id, now = reducer.plan_id, self._services.context.get_time()
+        if plan_id in self._backup.saved_plan_ids or plan_id in self._unsaved_plan_ids:
+            return
+        if not (reducer.has_masked_sums and not self.list_incomplete_sites() and reducer.is_stored_by_others()):
+            self._lagging_since.pop(plan_id, None)
+        elif now > self._lagging_since.setdefault(plan_id, now) + self._detector.timeout_seconds:
+            logger.warning("round %d proceeds without the masked sums on this site's slow disk", self._state.round + 1)
+            self._unsaved_plan_ids.add(plan_id)
 
     def _get_decided_list(self) -> MaskedList | None:
         state = self._history.state

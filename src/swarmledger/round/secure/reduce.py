@@ -10,7 +10,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.masking.checksums import remove_checksums
 from swarmledger.masking.ring import RoundRing
-from swarmledger.masking.seeds import Mask
+from swarmledger.masking.seeds import Mask, get_share_threshold
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import WrongMaskError
 from swarmledger.merge.ring.lanes import sum_payloads
@@ -63,6 +63,8 @@ class MaskedReducer:
         """The chunks whose masked sums this peer holds under `plan_id`, as their owner or as a copy."""
         self.fetch_specs: dict[bytes, FetchSpec] = {}
         self._round = masked_round
+        self._shared_holders: list[list[Key]] = []
+        """The holders of each owner's masked sums that this peer holds under `plan_id`."""
         self._scale = masked_round.ring.decode_scale(scale)
         self._codec = masked_round.ring.get_codec(self._scale)
         self.code_bits = self._codec.code_bits
@@ -80,6 +82,13 @@ class MaskedReducer:
     @property
     def has_masked_sums(self) -> bool:
         return self._masked_sum.has_chunks(self.held_chunks) and not self._has_wrong_masks
+
+    def is_stored_by_others(self) -> bool:
+        """Return whether the other members report enough shares, and a copy of each masked sum of this peer."""
+        masked_round = self._round
+        group = masked_round.state.members.get_group(self.merge.group_index)
+        keys = {key for key in group if masked_round.get_stored_plan_id(key) == self.plan_id} - {masked_round.key}
+        return len(keys) >= get_share_threshold(len(group)) and not any(map(keys.isdisjoint, self._shared_holders))
 
     def list_unadded_chunks(self) -> list[int]:
         return list(self._masked_sum.find_missing(self._added_chunks))
@@ -197,6 +206,7 @@ class MaskedReducer:
         if merge.group_updates:
             members = self._round.state.members
             by_owner = assign_sum_holders(members, merge.group_index, *assignment.plan_inputs, merge.group_updates)
+            self._shared_holders = [keys for keys in by_owner.values() if self._round.key in keys]
             holders = {index: by_owner[owner] for index, owner in assignment.owners.items()}
         self.plan_id = compute_plan_id(merge.list_id, *assignment.plan_inputs)
         self.held_chunks = [index for index, keys in holders.items() if self._round.key in keys]
