@@ -1,4 +1,4 @@
-# The ledger blames the trainer for a short outage (open)
+# The ledger blames the trainer for a short outage
 
 Found by a model acting as tester of the core.
 
@@ -8,6 +8,8 @@ Found by a model acting as tester of the core.
 
 **Cause.** `Planner.get_exclusion_reason` reads the statuses when the entry is built, and gives `DEADLINE_MISSED` to any announced update that is not listed.
 
-**Proposed fix.** Record each absent member's reason at the seal, in `drop_reasons`.
+**Fix.** The seal records each offline member in `drop_reasons`, which a successor adopts. Such a member keeps its next owner weight, and a reopened collection forgets the reason.
 
-**Test.** `test_outage_during_the_seal_is_not_recorded_as_a_missed_deadline`, an expected failure.
+**Cost.** A sealed directive has 3 to 5 more bytes per offline member.
+
+**Test.** `test_outage_during_the_seal_is_not_recorded_as_a_missed_deadline` was an expected failure.

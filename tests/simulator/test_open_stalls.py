@@ -8,9 +8,12 @@ import safetensors.numpy
 
 from simulator.reference import create_model
 from simulator.trainer import Trainer
+from swarmledger.errors import RequestError
+from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.governance import AddEvaluator, RemoveEvaluator, RemoveMember
 from swarmledger.ledger.shared_files import FileId
+from swarmledger.peer.approvals import propose_change
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.published_models import get_published_model, publish_model
 from swarmledger.peer.queries import get_latest_round
@@ -31,6 +34,8 @@ from tests.simulator.test_proposal_requests import propose_at_sites, send_reques
 
 PARAMETER_COUNT = 50_000
 MODEL_BYTES = 4 * PARAMETER_COUNT
+# A link that needs minutes for this model still has room for the heartbeats.
+LARGE_PARAMETER_COUNT = 1_000_000
 
 
 def get_exclusion_reason(study, site):
@@ -42,17 +47,21 @@ def set_training_seconds(monkeypatch, get_seconds):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an announced update without chunks counts as withheld")
-def test_one_stalled_request_of_a_trainer_costs_only_its_round(monkeypatch):
+@pytest.mark.parametrize("resumes_after_seal", [False, True])
+def test_one_stalled_request_of_a_trainer_costs_only_its_round(monkeypatch, resumes_after_seal):
     async def run_scenario(study):
         site, stalled_rounds = study.sites[3], set()
+
+        def is_resumption_due():
+            directive = site.peer.replica.election.directive
+            return resumes_after_seal and directive is not None and directive.sealed_updates
 
         async def submit_stalled_update(peer, request, body):
             async def iterate_body():
                 content = b"".join([block async for block in body])
                 yield content[:500]
                 if peer is site.peer and request.round in stalled_rounds:
-                    await study.wait_until(lambda: study.checker.state.round >= request.round)
+                    await study.wait_until(lambda: study.checker.state.round >= request.round or is_resumption_due())
                 yield content[500:]
 
             return await submit_update(peer, request, iterate_body())
@@ -72,11 +81,10 @@ def test_one_stalled_request_of_a_trainer_costs_only_its_round(monkeypatch):
 
     settings = {"close_early": True, "round_interval_seconds": 20.0}
     # About one seed in eight has no such stall.
-    for seed in range(8):
+    for seed in range(2 if resumes_after_seal else 8):
         assert_scenario_passes(run_scenario, 5, seed=seed, parameter_count=PARAMETER_COUNT, **settings)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reason follows the status when the entry is built")
 def test_outage_during_the_seal_is_not_recorded_as_a_missed_deadline(monkeypatch):
     async def run_scenario(study):
         set_training_seconds(monkeypatch, lambda _: 20)
@@ -92,26 +100,25 @@ def test_outage_during_the_seal_is_not_recorded_as_a_missed_deadline(monkeypatch
         await wait_for_phase(study, "sealed")
         study.loop.resume_process(site.process)
         await wait_for_more_rounds(study, 1, 300)
-        assert get_exclusion_reason(study, site) is not ExclusionReason.DEADLINE_MISSED
+        assert get_exclusion_reason(study, site) is ExclusionReason.OFFLINE
 
     settings = {"close_early": True, "round_interval_seconds": 600.0}
     assert_scenario_passes(run_scenario, 5, parameter_count=PARAMETER_COUNT, **settings)
 
 
-def limit_links(study, sites, model_seconds):
+def limit_links(study, sites, model_seconds, parameter_count=PARAMETER_COUNT):
     """Stop the trainers of `sites`, and make their download of one model take at least `model_seconds`."""
     for site in sites:
         site.trainer_task.cancel()
-        study.fabric.set_bandwidth(site.host, MODEL_BYTES / model_seconds)
+        study.fabric.set_bandwidth(site.host, 4 * parameter_count / model_seconds)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entry is proposed before a majority has its model")
 @pytest.mark.parametrize("request_kind", ["approval", "latest_round"])
 def test_request_succeeds_while_a_slow_majority_downloads_the_proposed_model(request_kind):
     async def run_scenario(study):
         await wait_for_full_round(study)
         leader = next(site for site in study.sites if site.key == study.checker.state.next_leader)
-        limit_links(study, [site for site in study.sites if site is not leader][1:], 200)
+        limit_links(study, [site for site in study.sites if site is not leader][1:], 200, LARGE_PARAMETER_COUNT)
         await wait_for_phase(study, "proposed", 600)
         await asyncio.sleep(1)
         if request_kind == "approval":
@@ -120,7 +127,26 @@ def test_request_succeeds_while_a_slow_majority_downloads_the_proposed_model(req
             response = await send_request(study, leader, get_latest_round)
         assert response.get("state") not in ("no_quorum", "recovering")
 
-    assert_scenario_passes(run_scenario, 4, parameter_count=PARAMETER_COUNT, min_updates=2, round_interval_seconds=30.0)
+    assert_scenario_passes(run_scenario, 4, 0, LARGE_PARAMETER_COUNT, min_updates=2, round_interval_seconds=30.0)
+
+
+def test_request_that_outlasts_a_slow_download_names_it(monkeypatch):
+    monkeypatch.setattr("swarmledger.peer.commands._MAX_DOWNLOAD_WAIT_SECONDS", 40)
+
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = next(site for site in study.sites if site.key == study.checker.state.next_leader)
+        limit_links(study, [site for site in study.sites if site is not leader][1:], 200, LARGE_PARAMETER_COUNT)
+        await wait_for_phase(study, "proposed", 600)
+
+        async def propose_rate():
+            with pytest.raises(RequestError, match="a majority of the members is still downloading the model"):
+                await propose_change(leader.peer, set_rate(1))
+
+        study.checker.approvers[hash_value(set_rate(1))].add(leader.key)
+        await study.loop.start_task(leader.process, propose_rate())
+
+    assert_scenario_passes(run_scenario, 4, 0, LARGE_PARAMETER_COUNT, min_updates=2, round_interval_seconds=30.0)
 
 
 def test_removal_is_applied_although_a_majority_needs_several_intervals_for_a_model():

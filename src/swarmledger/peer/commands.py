@@ -24,11 +24,15 @@ from swarmledger.ledger.state import StudyState, apply_decision
 from swarmledger.peer.consortium_view import ConsortiumView
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.messages import BatchRenewal, CommandBatch
+from swarmledger.protocol.progress_marks import ProgressMarks
 from swarmledger.replica.command_limits import is_data_operation
 from swarmledger.replica.command_queue import compute_decision_bytes
 from swarmledger.replica.replica import Replica
 from swarmledger.transport.rpc import Rpc
 from swarmledger.versions import BATCH_RENEWAL_VERSION
+
+# A client waits for 300 s, and must get the error that names the cause.
+_MAX_DOWNLOAD_WAIT_SECONDS = 270.0
 
 OperationFactory = Callable[[StudyState], Operation]
 """Gets the state after the site's earlier commands. It may be called again, and may raise a RequestError."""
@@ -39,7 +43,9 @@ class _Request:
     create_operation: OperationFactory
     needs_retry: Callable[[], bool]
     is_import: bool
+    created_at: float
     waiting_since: float
+    download_marks: ProgressMarks = dataclasses.field(default_factory=ProgressMarks)
     missed_commit_count: int = 0
     full_commit_count: int = 0
     """The commits without room for a further batch. One per member may precede this command in the leader's queue."""
@@ -88,7 +94,7 @@ class CommandSubmitter:
         If `needs_retry` holds at the commit, the command is created again, before those that are not signed yet. So it
         may hold only for a command that was created at a `request_count` of 1.
         """
-        request = _Request(create_operation, needs_retry, is_import, self._get_time())
+        request = _Request(create_operation, needs_retry, is_import, self._get_time(), self._get_time())
         self._requests[request] = None
         self._stepper.wake()
         try:
@@ -174,6 +180,7 @@ class CommandSubmitter:
     def _check_timeout(self, request: _Request) -> None:
         replica, timeout_seconds = self._replica, self._replica.detector.timeout_seconds
         if replica.quorum.has_quorum:
+            self._await_downloads(request)
             timeout_seconds = max(tuning.STALL_TIMEOUTS * timeout_seconds, tuning.MIN_COMMAND_TIMEOUT_SECONDS)
         if self._get_time() - request.waiting_since < timeout_seconds:
             return
@@ -183,6 +190,23 @@ class CommandSubmitter:
             "no_quorum",
             "a majority of the members has not committed this request yet; it may take effect, so repeat it",
         )
+
+    def _await_downloads(self, request: _Request) -> None:
+        """No decision precedes a proposed entry, so the progress of its voters' downloads restarts the timeout."""
+        directive, now = self._replica.election.directive, self._get_time()
+        if directive is None or directive.entry is None:
+            return
+        ballot = directive.prepare.ballot
+        seen = self._replica.detector.online.get(ballot.proposer)
+        if seen is None or not request.download_marks.record_counts([(ballot, seen.heartbeat.progress_count)]):
+            return
+        request.waiting_since = now
+        if now > request.created_at + _MAX_DOWNLOAD_WAIT_SECONDS:
+            raise RequestError(
+                "no_quorum",
+                f"a majority of the members is still downloading the model of round {directive.entry.round}, which "
+                "commits before this request; the request may take effect, so repeat it",
+            )
 
     def _is_batch_valid(self) -> bool:
         """An invalid batch never becomes valid again, so its replacement cannot repeat a command."""

@@ -115,6 +115,8 @@ class DataPath:
         context.tasks.start_task(context.runtime.run_blocking(MaskedSumFiles(disk, history.state.round).remove_files))
         self.masking_keys = MaskingKeyRotation(signer.key, history, disk, context)
         self.session = self._create_session(None)
+        self._unsigned_keys: set[Key] = set()
+        """The members whose last announcement before the seal had no signed header. They may have no chunk to send."""
         self.submit_seconds = 0.0
         """How long the last update took to arrive from the trainer."""
         self.upload_profile: UploadProfile | None = None
@@ -151,7 +153,10 @@ class DataPath:
         if directive is not None and directive.model is None:
             others = (seen for key, seen in self._detector.online.items() if key != self._links.key)
             self.session.gather.repeat_if_disputed(seen.status.merge_result for seen in others)
-        self.session.advance_round(directive, self._list_announcements(), is_catching_up)
+        announcements = self._list_announcements()
+        if directive is None or not directive.sealed_updates:
+            self._record_unsigned_updates(announcements)
+        self.session.advance_round(directive, announcements, is_catching_up)
         self._services.scheduler.is_download_yielding = self._is_upload_more_urgent()
         if self.probe.is_pending and has_quorum and self._probe_job.is_idle:
             self._start_probe()
@@ -177,7 +182,8 @@ class DataPath:
         faulty_keys = [self._history.get_members(entry.round).keys[index] for index in entry.faulty_members]
         self.kernel_health.handle_commit(entry.round, faulty_keys)
         self.kernel_health.record_model(ModelId(entry.model_hash, entry.manifest_hash))
-        self.health.handle_commit(entry, self.session.planned_owner_keys)
+        self.health.handle_commit(entry, self.session.planned_owner_keys - self._unsigned_keys)
+        self._unsigned_keys = set()
         self.bandwidth.open_round(had_full_share=self.session.has_full_share)
         self.probe.open_round()
         previous = self._history.get_settings(entry.round)
@@ -280,6 +286,13 @@ class DataPath:
             for key in state.members.get_group(state.members.get_group_index(self._links.key))
             if (seen := online.get(key))
         }
+
+    def _record_unsigned_updates(self, announcements: Announcements) -> None:
+        for key in filter(announcements.__getitem__, announcements):
+            if self._detector.online[key].status.update is None:
+                self._unsigned_keys.add(key)
+            else:
+                self._unsigned_keys.discard(key)
 
     def _find_holders(self, download: Download) -> list[Key]:
         statuses = ((key, seen.status) for key, seen in self._detector.online.items())

@@ -119,6 +119,7 @@ class UpdateCollector:
         """Seal the list if that is due, and return whether it was."""
         draft = self._draft
         table = self._table
+        draft.set_drop_reasons([item for item in draft.plan.drop_reasons if item[1] is not ExclusionReason.OFFLINE])
         grace_seconds = get_grace_seconds(self._state.settings)
         is_past_deadline = draft.now >= draft.deadline
         grace_end = max(draft.deadline + grace_seconds, self._refused_at + self._detector.timeout_seconds)
@@ -136,6 +137,7 @@ class UpdateCollector:
             is_due = is_complete and all(self._detector.online[key].status.is_link_too_slow for key in table.recovering)
         if is_due:
             draft.restart_transfers()
+            self._record_offline_members()
             self._seal_updates(self.mergeable.values())
         return is_due
 
@@ -201,6 +203,14 @@ class UpdateCollector:
         self._draft.refuse_narrow_updates()
         self._table.refuse_narrow_updates(self._draft.now)
         self.select_mergeable_updates()
+
+    def _record_offline_members(self) -> None:
+        """Such a member may return during the merge, and its status would then suggest a missed deadline."""
+        reasons = dict(self._draft.plan.drop_reasons)
+        for index, key in enumerate(self._state.members.keys):
+            if key not in self._detector.online and key not in self.mergeable:
+                reasons.setdefault(index, ExclusionReason.OFFLINE)
+        self._draft.set_drop_reasons(reasons.items())
 
     def _is_update_lost(self, update: UpdateHeader) -> bool:
         """A group without an owner has nobody who would report the loss."""

@@ -14,6 +14,7 @@ import math
 from collections.abc import Callable, Iterable, Mapping
 
 from swarmledger import tuning
+from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.planning.bottlenecks import (
@@ -84,7 +85,8 @@ class SlowMemberHandler:
         """Return the entry's owner weights. They also choose the next leader, so slow members get none."""
         online = self._detector.online
         plan = self._draft.plan
-        slow_keys = {self._members.keys[index] for index in (*dict(plan.drop_reasons), *plan.excluded_owners)}
+        dropped_indices = (index for index, reason in plan.drop_reasons if reason is not ExclusionReason.OFFLINE)
+        slow_keys = {self._members.keys[index] for index in (*dropped_indices, *plan.excluded_owners)}
         slow_keys |= find_slow_machines(self._state, online, self._update_bytes) | self._table.degraded
         keys = {key for key, observation in online.items() if can_own_chunks(observation.status, self._state.round + 1)}
         return self._compute_weights(next_members, keys - slow_keys)

@@ -2,16 +2,16 @@
 
 Heartbeats cannot show that, because a partition may have held them back at the sender or at a relay. A reply is
 always newer than its request. So a poll requests the members' reports, and ends when a majority of the open round has
-neither accepted nor committed anything later. A peer without a direct quorum delegates the poll to a reporter, which
-serves all waiting requests with one poll, and hedges that with further reporters. Nothing is sent until a client asks
-for the latest round.
+neither accepted nor committed anything later. Of an even number, half suffice if a majority has replied. A peer without
+a direct quorum delegates the poll to a reporter, which serves all waiting requests with one poll, and hedges that with
+further reporters. Nothing is sent until a client asks for the latest round.
 """
 
 import dataclasses
 import math
 from collections.abc import Callable
 
-from swarmledger.consensus.proposer import VoterReport
+from swarmledger.consensus.proposer import VoterReport, count_blocking_members, select_ordinary_voters
 from swarmledger.consensus.quorum import QuorumCounter
 from swarmledger.ledger.entry import Ballot, Position
 from swarmledger.ledger.signing import Key
@@ -98,8 +98,17 @@ class LatestRound:
             bound = self._unconstrained_ballot
             return bound is None or bound[0] != state.position or report.acceptance.ballot >= bound[1]
 
-        counter = QuorumCounter(state, {key: report for key, report in reports.items() if not has_later_value(report)})
-        return counter.has_quorum and not self._table.ahead
+        if self._table.ahead:
+            return False
+        earlier_reports = {key: report for key, report in reports.items() if not has_later_value(report)}
+        if QuorumCounter(state, earlier_reports).has_quorum:
+            return True
+        if any(report.position > state.position for report in reports.values()):
+            return False
+        # This is the condition under which phase 1 of an ordinary ballot may ignore the other votes.
+        voters = select_ordinary_voters(state, {key: report for key, report in reports.items() if key in state.members})
+        earlier_count = sum(not has_later_value(report) for report in voters)
+        return len(voters) >= state.members.majority and earlier_count >= count_blocking_members(state)
 
     def _choose_reporters(self, state: StudyState, poll: Poll, now: float) -> list[Key]:
         """All peers prefer the leader, so that they share its polls. Its next poll may be a heartbeat away.

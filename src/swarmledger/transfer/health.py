@@ -13,8 +13,8 @@ The probes continue with exponential backoff, and the first one that succeeds re
 
 A source whose first probe passes at once is *withholding* if it sent no chunk in a whole round, and the entry blames
 it: it drops its update as slow, or has no update of it and takes its weight. A source whose heartbeats paused
-during its last wait is not. A withholding source counts as not serving until it sends a chunk, restarts, or gets
-another try after a doubling number of rounds or round intervals.
+during its last wait is not, nor one whose trainer never completed the announced update. A withholding source counts as
+not serving until it sends a chunk, restarts, or gets another try after a doubling number of rounds or round intervals.
 """
 
 import asyncio
