@@ -70,7 +70,18 @@ class UpgradeConfiguration:
     entries: int
 
 
-CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | CommandConfiguration | UpgradeConfiguration] = {
+@dataclass(frozen=True)
+class ClosingConfiguration:
+    """Each field is a preprocessor parameter of closing.pml, with the name in upper case."""
+
+    source: ClassVar[str] = "closing.pml"
+    peers: int
+    records: int
+
+
+CONFIGURATIONS: dict[
+    str, Configuration | StorageConfiguration | CommandConfiguration | UpgradeConfiguration | ClosingConfiguration
+] = {
     "ballots": Configuration(3, 3, 4, unmasking=True),
     "restarts": Configuration(3, 3, 2, prune=False, ballot_reuse=True, copies=True, restores=True),
     "disks_2": Configuration(2, 2, 4, copies=True, restores=True, skips=True),
@@ -133,6 +144,7 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | CommandConfigur
     "exports": StorageConfiguration(3, exports=True),
     "commands": CommandConfiguration(4),
     "upgrades": UpgradeConfiguration(4, 4),
+    "closing": ClosingConfiguration(3, 5),
 }
 
 # Configuration that is searched only if it is named -> its memory limit in megabytes.
@@ -212,6 +224,12 @@ RULES = {
     "UPGRADE_HAS_OLD_FORMAT": ("upgrades", "compatibility"),
     "STOP_BEFORE_UPGRADE": ("upgrades", "compatibility"),
     "DIRECTORY_FOLLOWS_LEDGER": ("upgrades", "compatibility"),
+    "APPROVAL_OUTSIDE_STATE": ("closing", "compatibility"),
+    "UPGRADE_PRECEDES_CLOSING": ("closing", "compatibility"),
+    "CLOSING_ENTRY_RAISES_VERSION": ("closing", "compatibility"),
+    "CLOSING_KEEPS_MODEL": ("closing", "finality"),
+    "COUNT_SPANS_ENTRIES": ("closing", "record"),
+    "LATEST_REPORT_COUNTS": ("closing", "record"),
     "NEXT_SEQUENCE": ("commands", "order"),
     "ANSWER_NEEDS_OWN_COMMAND": ("commands", "order"),
     "RELEASE_AFTER_COMMIT": ("ballots", "privacy"),
