@@ -7,3 +7,4 @@
 - **Still open:** the files can become immutable between that check and the commit, and closing the database writes the index too. Stopping such a peer gave signal 7 in both runs with the fix. Neither loses data. `locking_mode=EXCLUSIVE` keeps the index on the heap, but would lock out the commands that read the database beside a running peer. A signal handler that substitutes a private page would leave those readers with an outdated index.
 - **Cost:** one `access` call per transaction. Not measured.
 - **Tests:** `tests/storage/test_immutable_files.py`, which needs ext4 and `CAP_LINUX_IMMUTABLE`. Its second test bypasses the check, and is expected to fail. A real peer survived 16 such faults with the fix, but also 16 without it.
+- **The missing log line:** `run` enables `faulthandler`, so the log has `Bus error` and the stack, and the manual explains it. The test is `test_bus_error_is_logged`.

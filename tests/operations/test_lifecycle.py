@@ -7,6 +7,7 @@ import socket
 import sqlite3
 import time
 
+import psutil
 import pytest
 
 from swarmledger.client.http import ApiConnection
@@ -96,3 +97,10 @@ def test_newer_data_format_is_refused_and_left_unchanged(cluster):
         assert result.stderr.startswith("error: the data directory has format version 99, but this release supports")
         assert result.stderr.count("\n") == 1
     assert database_path.read_bytes() == content
+
+
+def test_bus_error_is_logged(create_cluster):
+    peer = create_cluster(1)[0]
+    psutil.Process(peer.process.pid).rlimit(psutil.RLIMIT_CORE, (0, 0))
+    assert peer.stop(signal.SIGBUS) == -signal.SIGBUS
+    assert "Bus error" in peer.log_path.read_text()

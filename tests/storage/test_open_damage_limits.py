@@ -7,7 +7,6 @@ from tests.ledger.builders import Study
 from tests.storage import test_unreadable_sectors
 from tests.storage.test_damaged_header import open_site
 from tests.storage.test_damaged_log import (
-    LOG_NAME,
     create_crashed_site,
 )
 from tests.storage.test_unreadable_sectors import inject_page_error, inject_read_error
@@ -19,14 +18,6 @@ def assert_start_with_lost_state(site, study):
     stored = open_site(site, study)
     stored.database.close()
     assert stored.voter.has_lost_state
-
-
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a transient error looks the same, and must discard nothing")
-@pytest.mark.parametrize(("name", "offset"), [(DATABASE_NAME, 0), (LOG_NAME, 0), (LOG_NAME, 8192)])
-def test_unreadable_sector_counts_as_lost_state(tmp_path, monkeypatch, name, offset):
-    site = create_crashed_site(tmp_path / "site", study := Study(), bytes)
-    inject_read_error(monkeypatch, site.data_path / name, offset)
-    assert_start_with_lost_state(site, study)
 
 
 @pytest.mark.xfail(strict=True, raises=OSError, reason="nothing shows that another member can supply the ledger")

@@ -18,7 +18,7 @@ from tests.storage.test_damaged_log import INDEX_NAME, LOG_NAME, create_crashed_
 
 def inject_read_error(monkeypatch, damaged_path, offset):
     """Fail each read of `offset` in Python. SQLite's own reads succeed."""
-    open_path = Path.open
+    open_path, inode_number = Path.open, damaged_path.stat().st_ino
 
     class DamagedFile(io.FileIO):
         def read(self, byte_count):
@@ -27,7 +27,8 @@ def inject_read_error(monkeypatch, damaged_path, offset):
             return super().read(byte_count)
 
     def open_file(path, *arguments, **options):
-        return DamagedFile(path) if path == damaged_path else open_path(path, *arguments, **options)
+        is_damaged = path == damaged_path and path.exists() and path.stat().st_ino == inode_number
+        return DamagedFile(path) if is_damaged else open_path(path, *arguments, **options)
 
     monkeypatch.setattr(Path, "open", open_file)
 
@@ -50,16 +51,46 @@ def test_unreadable_index_is_replaced(tmp_path, monkeypatch):
     assert (is_replaced, stored.voter.has_lost_state, stored.history.state.round) == (True, False, 3)
 
 
-@pytest.mark.parametrize(("name", "offset"), [(DATABASE_NAME, 0), (LOG_NAME, 0), (LOG_NAME, 8192)])
-def test_transient_read_error_loses_no_state(tmp_path, monkeypatch, name, offset):
-    study = Study()
+at_each_sector = pytest.mark.parametrize(("name", "offset"), [(DATABASE_NAME, 0), (LOG_NAME, 0), (LOG_NAME, 8192)])
+
+
+@at_each_sector
+@pytest.mark.parametrize("reason", ["only_member", "finished", "failed_device"])
+def test_read_error_that_may_hide_the_only_ledger_loses_none(tmp_path, monkeypatch, name, offset, reason):
+    study = Study(1 if reason == "only_member" else 3)
     site = create_crashed_site(tmp_path / "site", study, lambda log: log)
+    if reason == "finished":
+        LocalDisk(site.data_path).clear_other_members_flag()
     with monkeypatch.context() as patches, pytest.raises(OSError, match=f"Input/output error.*{name}"):
         inject_read_error(patches, site.data_path / name, offset)
+        if reason == "failed_device":
+            error = OSError(errno.EIO, "Input/output error", name)
+            patches.setattr(LocalDisk, "set_log_damage_flag", mock.Mock(side_effect=error))
         open_site(site, study)
     stored = open_site(site, study)
     stored.database.close()
     assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)
+
+
+@at_each_sector
+def test_transient_read_error_loses_no_state(tmp_path, monkeypatch, name, offset):
+    site = create_crashed_site(tmp_path / "site", study := Study(), lambda log: log)
+    with monkeypatch.context() as patches:
+        inject_read_error(patches, site.data_path / name, offset)
+        patches.setattr(data_directory.time, "sleep", lambda _: patches.undo())
+        stored = open_site(site, study)
+    stored.database.close()
+    assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)
+
+
+@at_each_sector
+def test_unreadable_sector_counts_as_lost_state(tmp_path, monkeypatch, name, offset):
+    """The sector stays with its file, which the start keeps under another name."""
+    site = create_crashed_site(tmp_path / "site", study := Study(), bytes)
+    inject_read_error(monkeypatch, site.data_path / name, offset)
+    stored = open_site(site, study)
+    stored.database.close()
+    assert stored.voter.has_lost_state and (site.data_path / f"corrupt-{name}").exists()
 
 
 def inject_page_error(monkeypatch, failure_count):

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import errno
 import time
 from collections.abc import Callable
 
@@ -133,7 +134,7 @@ def open_data_directory(
     retry_with_reserve(disk, disk.create_directories)
     clear_scratch(disk)
     disk.sync_stored_files()
-    if has_damaged_log := disk.find_log_damage(is_original=is_original_directory(disk)) is not None:
+    if has_damaged_log := _find_log_damage(disk):
         # The connection keeps the transactions before the damage, and removes the others with the evidence.
         retry_with_reserve(disk, disk.set_log_damage_flag)
     disk.reset_log_index()
@@ -239,6 +240,22 @@ def _read_or_discard_state(disk: Disk, genesis: Genesis, key: Key) -> StoredStat
         ) from error
     stored.distrust_cause = DistrustCause.CORRUPT
     return stored
+
+
+def _find_log_damage(disk: Disk) -> bool:
+    """Treat an unreadable sector of the log or of the database's header like one of any other page."""
+    is_original = is_original_directory(disk)
+    try:
+        disk.find_header_damage()
+        return disk.find_log_damage(is_original=is_original) is not None
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+    if not _wait_until_readable(disk):
+        # This synced write fails if the whole device does, and the database may then be intact.
+        retry_with_reserve(disk, disk.set_log_damage_flag)
+        disk.discard_database()
+    return disk.find_log_damage(is_original=is_original) is not None
 
 
 def _wait_until_readable(disk: Disk) -> bool:
