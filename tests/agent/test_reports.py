@@ -1,8 +1,13 @@
 """What a peer does with its agent's report."""
 
+import time
+from unittest import mock
+
 import pytest
 
+from swarmledger.api.warnings import code
 from swarmledger.client.http import HttpStatusError
+from swarmledger.protocol.agent_report import AgentReport, AgentState
 from tests.agent.studies import approve_code, get_agent_states, propose_code
 from tests.support.cluster import run_json_command, wait_until
 
@@ -29,10 +34,45 @@ def test_only_the_first_merge_waits_for_a_queued_site(create_cluster, state):
         return status["seconds_to_deadline"] < overdue_seconds
 
     wait_until(is_overdue, "the deadline")
-    assert [peer.get_status()["warnings"] for peer in cluster] == [[], [], []]
+
+    def has_only_the_queue_warning(peer):
+        send_report(cluster[0], state)
+        warnings = peer.request("GET", "/v1/diagnostics")["warnings"]
+        assert {warning["code"] for warning in warnings} <= {"trainer_queued"}
+        return warnings and cluster[0].name in warnings[0]["message"]
+
+    for peer in cluster:
+        wait_until(lambda peer=peer: has_only_the_queue_warning(peer), f"the warning at {peer.name}")
     send_report(cluster[0], "failed", 1)
     cluster.wait_for_round(1)
     wait_until(lambda: send_report(cluster[0], state)["status"]["committed_round"] > 3, "further rounds")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("state", ["waiting", "starting"], ids=["occupied_slot", "pending_job"])
+def test_trainer_that_stays_queued_raises_a_warning(create_cluster, state):
+    cluster = create_cluster(2, round_interval_seconds=0.5, min_updates=1)
+    cluster[0].wait_for_state("ready")
+    wait_until(lambda: send_report(cluster[0], state) and cluster[1].get_status()["agents"], "the report")
+    cluster.start_trainers(cluster[1:])
+    wait_until(lambda: send_report(cluster[0], state) and cluster[1].has_update(1), "the other site's update")
+    started_at = time.monotonic()
+    wait_until(lambda: send_report(cluster[0], state) and time.monotonic() > started_at + 10, "20 intervals")
+    warnings = send_report(cluster[0], state)["status"]["warnings"]
+    assert any("end-training" in warning and "queue" in warning for warning in warnings)
+    run_json_command("end-training", cluster[0].path)
+    wait_until(lambda: send_report(cluster[0], state)["status"]["committed_round"], "the first merge")
+
+
+@pytest.mark.parametrize(
+    ("state", "seconds", "expected_count"),
+    [(AgentState.STARTING, 599, 0), (AgentState.STARTING, 601, 1), (AgentState.WAITING, 601, 0)],
+)
+def test_only_a_pending_job_raises_a_warning_while_no_site_trains(state, seconds, expected_count):
+    status = mock.Mock(update=None, agent=AgentReport(state, None))
+    view = mock.Mock(key=b"own", status=status, agent_state_seconds=seconds, **{"list_names.return_value": ["own"]})
+    with mock.patch.object(code, "list_member_statuses", return_value={view.key: status}):
+        assert len(list(code.check_queued_trainers(view))) == expected_count
 
 
 def test_change_does_not_wait_for_the_deadline_if_every_trainer_has_failed(create_cluster):

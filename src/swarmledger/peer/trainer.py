@@ -61,7 +61,7 @@ class TrainerTracker:
         self._active_round = 0
         """The round that was open at the last sign of training, or 0 without one."""
         self._agent_report: AgentReport | None = None
-        self._agent_reported_at = 0.0
+        self._agent_reported_at = self.agent_report_changed_at = 0.0
 
     @property
     def state(self) -> TrainerState:
@@ -102,6 +102,7 @@ class TrainerTracker:
         is_changed = report != self.get_agent_report(now)
         self._agent_report, self._agent_reported_at = report, now
         if is_changed:
+            self.agent_report_changed_at = now
             self._context.on_change()
 
     async def record_training(self) -> None:

@@ -69,6 +69,7 @@ class PeerView:
     download_seconds: float | None
     last_submitted_round: int | None
     has_missed_merges: bool
+    agent_state_seconds: float
     unmet_requirement: str | None
     faulty_rounds: Mapping[Key, int]
     """See `KernelHealth.recorded_rounds`."""
@@ -170,6 +171,7 @@ def create_view(peer: Peer) -> PeerView:
         download_seconds=peer.data.catch_up.download_seconds,
         last_submitted_round=next(reversed(peer.data.submitted_hashes), None),
         has_missed_merges=peer.trainer.has_missed_merges,
+        agent_state_seconds=peer.now - peer.trainer.agent_report_changed_at,
         unmet_requirement=peer.find_unmet_requirement(),
         faulty_rounds=peer.data.kernel_health.recorded_rounds,
         layout=peer.layout,

@@ -134,7 +134,8 @@ class DataStatus(Record, frozen=True):
     @property
     def is_trainer_queued(self) -> bool:
         """The first merge waits for such a site, so that a study does not run without a site that has fewer slots."""
-        return self.agent is not None and self.agent.state.is_queued and self.trainer_state is not TrainerState.REFUSED
+        is_awaited = self.trainer_state not in (TrainerState.ENDED, TrainerState.REFUSED)
+        return is_awaited and self.agent is not None and self.agent.state.is_queued
 
     def has_space_for(self, model_hash: bytes) -> bool:
         has_merged = self.merge_result is not None and self.merge_result.model.model_hash == model_hash

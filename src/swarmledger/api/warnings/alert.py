@@ -26,6 +26,7 @@ AlertCode = Literal[
     "members_unknown",
     "trainer_stopped",
     "trainer_failed",
+    "trainer_queued",
     "never_merged",
     "requirement_unmet",
     "disk_stalled",

@@ -4,10 +4,12 @@ from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.ledger.shared_files import describe_file
-from swarmledger.peer.agents import list_member_statuses
+from swarmledger.peer.agents import is_study_queued, list_member_statuses
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.agent_report import AgentState
 from swarmledger.text import format_list
+
+_MAX_STARTING_SECONDS = 600.0
 
 
 def check_files(view: PeerView) -> Iterator[Alert]:
@@ -52,11 +54,35 @@ def check_agents(view: PeerView) -> Iterator[Alert]:
                 "there, and correct agent.toml, or the code with `swarmledger code propose`",
                 names,
             )
+        if is_study_queued(view):
+            yield from check_queued_trainers(view)
     elif report and report.state is AgentState.FINISHED and report.exit_code:
         yield Alert(
             "trainer_failed",
             f"the last trainer of {view.name} has ended with exit code {report.exit_code}, so it may not have scored "
             "the final model; read trainer.log in the agent's work_directory",
+        )
+
+
+def check_queued_trainers(view: PeerView) -> Iterator[Alert]:
+    """Call while the first merge waits for them. If all sites wait for slots, as in a sweep, nothing is wrong."""
+    statuses = list_member_statuses(view)
+    states = {key: status.agent.state for key, status in statuses.items() if status.agent and status.is_trainer_queued}
+    has_update = any(status.update is not None for status in statuses.values())
+    is_overdue = has_update and view.now > view.deadline + view.state.settings.round_interval_seconds
+    is_job_pending = states.get(view.key) is AgentState.STARTING and view.agent_state_seconds > _MAX_STARTING_SECONDS
+    if is_overdue or is_job_pending:
+        descriptions = {AgentState.WAITING: "has no slot", AgentState.STARTING: "is starting or in Slurm's queue"}
+        causes = [
+            f"{description} at {format_list(view.list_names(keys))}"
+            for state, description in descriptions.items()
+            if (keys := [key for key in states if states[key] is state])
+        ]
+        yield Alert(
+            "trainer_queued",
+            f"the first merge waits for a trainer that {', and '.join(causes)}; free a slot or check the queue, or "
+            "run `swarmledger end-training STUDY_DIR` there to merge without that site until its trainer starts",
+            view.list_names(states),
         )
 
 
