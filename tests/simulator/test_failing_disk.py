@@ -9,6 +9,7 @@ from unittest import mock
 import pytest
 
 from swarmledger.peer.view import create_view
+from swarmledger.replica.voter import Voter
 from swarmledger.storage.vote_witness import WitnessDirectory
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -131,5 +132,27 @@ def test_writes_of_other_processes_do_not_hide_a_hung_vote_witness(has_pending_w
         site.hardware.is_disk_hung = True
         await asyncio.sleep(6 * TIMEOUT_SECONDS)
         assert site.peer.is_disk_stalled == has_pending_write
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_leader_whose_vote_witness_refuses_writes_still_stores_each_entry(tmp_path, monkeypatch):
+    async def run_scenario(study):
+        def refuse_write(witness, token):
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+
+        def authorize_proposal(voter, value):
+            if value is not None and voter is site.peer.replica.voter:
+                monkeypatch.setattr(WitnessDirectory, "advance_record", refuse_write)
+            return authorize_original_proposal(voter, value)
+
+        site, authorize_original_proposal = study.sites[1], Voter.authorize_proposal
+        monkeypatch.setattr(Voter, "authorize_proposal", authorize_proposal)
+        study.set_vote_witness(site, tmp_path)
+        await wait_until(study, lambda: site.peer and site.peer.is_disk_stalled, "a stalled disk")
+        await wait_for_more_rounds(study, 4)
+        assert site.peer.history.state.round >= study.checker.state.round - 1
+        monkeypatch.undo()
+        await wait_for_full_round(study)
 
     assert_scenario_passes(run_scenario, 3)

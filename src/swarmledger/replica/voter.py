@@ -174,7 +174,10 @@ class Voter:
         self.is_confirming = self.is_confirming and self.may_hold_votes
         if self.is_confirming:
             return confirm_disk(self.state, state, key, self._accepts_vote_loss)
-        vote = None if directive is None else self._find_vote(directive)
+        if directive is None:
+            # Only a proposal needs the increment, and a failing `vote_witness` must not block the committed records.
+            return None
+        vote = self._find_vote(directive)
         is_increment_due = vote is None and self.state.sequence < self._min_sequence
         return replace(self.state, sequence=self._min_sequence) if is_increment_due else vote
 
