@@ -99,9 +99,10 @@ class SiteClient:
         return response.status, content
 
     def reload_token(self, refused_header: str) -> bool:
-        """Return whether api.token differs from the refused one, as after a restore."""
-        with contextlib.suppress(FileNotFoundError):
-            self.token = (self.site.path / "api.token").read_text().strip()
+        """Return whether api.token differs from the refused one. Only a restore may replace it."""
+        if self.site.has_lost_disk:
+            with contextlib.suppress(FileNotFoundError):
+                self.token = (self.site.path / "api.token").read_text().strip()
         return refused_header != f"Bearer {self.token}"
 
     async def observe_rounds(self, first_round: int | None) -> None:
