@@ -82,21 +82,19 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
     if rule_name == "median":
         return select_median(np.stack(list(updates)), [fields["sample_count"] for fields in entry["updates"]])
     is_quantized = entry.get("compression", "lossless") != "lossless" and ndim >= 2
-    clip_distance = entry["clip_distance"] if rule_name == "clipped_mean" else np.inf
     origin, group_sums = base.astype(np.float64), dict[int, Any]()
     is_unchanged, is_negative = np.ones(base.size, bool), np.zeros(base.size, bool)
     for fields, update in zip(entry["updates"], updates, strict=True):
         value, weight = update.astype(np.float64), float(fields["sample_count"])
-        distance = np.inf if fields.get("distance") is None else fields["distance"]
-        limit = 2.0**1013 / weight
+        step_scale, limit = get_step_scale(entry, fields), 2.0**1013 / weight
         if is_quantized:
             difference = (value - origin).clip(-limit, limit)
             value = quantize(entry, fields["member"], difference, base, position, fields.get("code_bits", 0))
-            weight *= clip_distance / distance if distance > clip_distance else 1.0
-        elif distance > clip_distance:
-            value = (origin + (value - origin) * (clip_distance / distance)).clip(-limit, limit)
+            weight *= step_scale
+        elif step_scale < 1:
+            value = (origin + (value - origin) * step_scale).clip(-limit, limit)
         is_unchanged &= view_bits(update) == view_bits(base) if is_quantized else value == origin
-        is_negative |= (update < 0) | (distance > clip_distance) & (base < 0)
+        is_negative |= (update < 0) | (step_scale < 1) & (base < 0)
         group_sums[fields["group"]] = group_sums.get(fields["group"], 0.0) + weight * value
     total_sample_count = sum(fields["sample_count"] for fields in entry["updates"])
     mean: Any = sum(group_sums[group] for group in sorted(group_sums)) / total_sample_count
@@ -110,6 +108,19 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
         return np.where(is_unchanged | (merged == base), base, merged)
     blocks = (position % BLOCK_SIZE + np.arange(base.size)) // BLOCK_SIZE
     return np.where(is_unchanged, base, clamp_negatives(merged, np.bincount(blocks, is_negative)[blocks] == 0))
+
+
+def get_step_scale(entry: Mapping[str, Any], fields: Mapping[str, Any]) -> float:
+    """Return the factor for the step of the update with `fields`."""
+    if entry.get("merge") != "clipped_mean":
+        return float(fields.get("step_scale", 1.0))
+    distance = np.inf if fields.get("distance") is None else fields["distance"]
+    return float(entry["clip_distance"] / distance) if distance > entry["clip_distance"] else 1.0
+
+
+def get_merged_sample_count(fields: Mapping[str, Any]) -> int:
+    """Only a secure round lowers a sample count."""
+    return int(fields.get("merged_sample_count", fields["sample_count"]))
 
 
 def view_bits(values: Array) -> Array:

@@ -18,6 +18,8 @@ from harness.reference_merge import (
     add_difference,
     clamp_negatives,
     count_dimensions,
+    get_merged_sample_count,
+    get_step_scale,
     merge_model,
     needs_vote,
     quantize,
@@ -162,7 +164,7 @@ def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base
         return np.asarray(np.rint(rotated).clip(-scale["limits"][member_name], scale["limits"][member_name]), np.int64)
     # Since format 3 no code has a limit. A peer's model therefore differs if it clamps a code or a sum overflows.
     flag = int(np.any(values[base == 0] != 0))
-    is_clipped = weight != _get_update_fields(entry, member_name)["sample_count"]
+    is_clipped = weight != get_merged_sample_count(_get_update_fields(entry, member_name))
     if is_format_4 and not np.any((values < 0) | is_clipped & (base < 0)):
         flag += NON_NEGATIVE_UNIT
     row_flags = np.bincount(_list_rows(run), values != base)[: _count_row_flags(entry, run)] > 0
@@ -179,7 +181,7 @@ def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array
         return np.where(2 * votes > len(entry["updates"]), means.astype(base.dtype), base)
     if base.dtype.kind in "iub":
         return (-(-sums // len(entry["updates"]))).astype(base.dtype)
-    scale, total_sample_count = entry["ring_scale"], sum(fields["sample_count"] for fields in entry["updates"])
+    scale, total_sample_count = entry["ring_scale"], sum(map(get_merged_sample_count, entry["updates"]))
     if run.segment is None:
         factor = _get_vector_step(scale, run) / total_sample_count
         mean = sums.astype(np.float64) * factor
@@ -257,6 +259,4 @@ def _get_update_fields(entry: Mapping[str, Any], member_name: str) -> Any:
 
 def _get_weight(entry: Mapping[str, Any], member_name: str) -> float:
     fields = _get_update_fields(entry, member_name)
-    distance = np.inf if fields["distance"] is None else fields["distance"]
-    is_clipped = entry["merge"] == "clipped_mean" and distance > entry["clip_distance"]
-    return float(fields["sample_count"] * (entry["clip_distance"] / distance if is_clipped else 1.0))
+    return get_merged_sample_count(fields) * get_step_scale(entry, fields)

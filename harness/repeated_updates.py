@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from harness.reference_merge import Array
+from harness.reference_merge import Array, get_merged_sample_count, get_step_scale
 
 # Relative distances of two steps, at which a peer always, possibly and never finds a repeat or a similar step.
 _CERTAIN_REPEAT_DISTANCE, _POSSIBLE_REPEAT_DISTANCE, _DISSIMILAR_DISTANCE = 5e-4, 5e-3, 0.15
@@ -228,5 +228,4 @@ def _has_same_distance(fields: Mapping[str, Any], other_fields: Mapping[str, Any
 
 
 def _get_weight(entry: Mapping[str, Any], fields: Mapping[str, Any]) -> float:
-    is_clipped = entry["merge"] == "clipped_mean" and (fields["distance"] or 0) > entry["clip_distance"]
-    return float(fields["sample_count"] * (entry["clip_distance"] / fields["distance"] if is_clipped else 1))
+    return get_merged_sample_count(fields) * get_step_scale(entry, fields)

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import ml_dtypes
 import numpy as np
 
-from harness.reference_merge import Array
+from harness.reference_merge import Array, get_merged_sample_count, get_step_scale
 from harness.reference_ring import Run, find_runs
 from harness.repeated_updates import (
     Contributors,
@@ -144,13 +144,11 @@ def _measure_changes(
         if norm and base.itemsize == 2:
             info = ml_dtypes.finfo(base.dtype)
             dither = float(info.eps) * float(np.linalg.norm(abs(values) + float(info.tiny)))
-        clip_factor = 1.0
-        if entry["merge"] == "clipped_mean" and fields["distance"] > entry["clip_distance"]:
-            clip_factor = entry["clip_distance"] / fields["distance"]
+        clip_factor = get_step_scale(entry, fields)
         lower.append(clip_factor * norm / _ROUNDING_MARGIN)
         upper.append(clip_factor * norm)
         dithered.append(clip_factor * (norm + dither))
-        weights.append(float(fields["sample_count"]))
+        weights.append(float(get_merged_sample_count(fields)))
     groups = [fields["group"] for fields in entry["updates"]]
     return _Changes(*map(np.array, (lower, upper, weights, groups, dithered)))
 
@@ -250,7 +248,8 @@ def _check_differences(
     def list_sums(
         fields: Mapping[str, Any], tensors: Sequence[Mapping[str, Array]], max_ratio: float
     ) -> list[Contributors]:
-        lower, upper, *_ = _measure_trained_changes({**fields, "merge": "mean"}, name, base, tensors, runs)
+        unscaled = {**fields, "merge": "mean", "updates": [item | {"step_scale": 1.0} for item in fields["updates"]]}
+        lower, upper, *_ = _measure_trained_changes(unscaled, name, base, tensors, runs)
         return [item for item in list_contributors(fields, lower, upper, max_ratio) if item.possible]
 
     if any(item.earlier.updates is None and not item.earlier.has_same_members for item in repeats):

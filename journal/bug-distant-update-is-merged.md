@@ -1,9 +1,12 @@
-# An update at hundreds of median distances is merged at full weight (open)
+# An update at hundreds of median distances is merged at full weight
 
 - **Found by** a model that listed the limits in the manual.
 - **Symptom:** with five sites, noise at 900 median distances reduced a classifier's accuracy from 0.726 to 0.097. The round only warned with `divergent_update`, and a majority had to revert.
 - **Cause:** `max_distance_ratio` is 1,000 by default, and `mean` has no limit below it.
-- **Expected failure:** `test_update_with_500_times_the_median_distance_is_not_merged_by_default`
+- **Fix:** format 6 scales a step beyond 12 expected distances down ([the design and its figures](update-weights.md)).
+- **Tests:** `tests/ledger/test_update_weights.py` and `tests/peer/test_update_weights.py`. They replace the expected failure, which required an exclusion.
+- **Cost:** a round with such an update merges only after its seal, and a secure one uploads twice when the factor changes. A format 5 study needs `study upgrade`.
+- **Open:** the rule compares the matrices, because the BatchNorm statistics of healthy sites reach 95 median distances. So an update whose vectors alone diverge keeps its full weight. A faulty site with *n* times the median's steps may be 12 *n* times as far.
 
 ## Failed attempt: a lower default
 
@@ -27,4 +30,4 @@ A default of 100 or 300 passes the expected failure, and still ruins the small s
 
 ## The prototype
 
-It scales a step down to 5 median distances, times the site's sample count over the median one if that is above 1. That changes what a merge computes, so it needs [format 6](format-6.md#7-what-a-round-merges-and-withholds). It does not limit a faulty large site as tightly.
+It scales a step down to 5 median distances, times the site's sample count over the median one if that is above 1. It does not limit a faulty large site as tightly.

@@ -10,14 +10,16 @@ import contextlib
 import hashlib
 import math
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import safetensors.numpy
 
 from harness.outlier_rules import SumLimits, UpdateChange, list_sum_outliers
+from harness.reference_merge import get_merged_sample_count
 from harness.reference_ring import reproduce_model
 from harness.repeated_updates import EarlierRound
+from harness.weight_limits import compute_limit_fields
 from harness.withholding import WithholdingLimits, list_withholding_errors, may_refuse_repeats
 from simulator.contributions import ContributionChecker, Term, compute_required_counts
 from simulator.disk import SimulatedDisk
@@ -271,7 +273,11 @@ class Checker:
         return submission
 
     def _check_contributions(self, updates: tuple[UpdateHeader, ...], withheld_tensors: dict[str, str]) -> None:
-        terms = {update.signer: Term(self._get_submission(update).tensors, update.sample_count) for update in updates}
+        terms = {}
+        for update, fields in zip(updates, self._describe_updates(updates), strict=True):
+            weight = get_merged_sample_count(fields) * fields.get("step_scale", 1)
+            self.counters["updates with a limited weight"] += weight != update.sample_count
+            terms[update.signer] = Term(self._get_submission(update).tensors, weight)
         self._contributions.check_list(self.state, self.models[-1], terms, withheld_tensors)
 
     def _check_distances(self, update: UpdateHeader) -> None:
@@ -330,14 +336,22 @@ class Checker:
         if not may_refuse_repeats(self._describe_merge(entry, refused), self.models[-1], tensors, limits):
             raise Violation("withholding", f"round {entry.round} excludes updates as repeated_update without cause")
 
-    def _describe_merge(self, entry: Entry, headers: tuple[UpdateHeader, ...]) -> dict[str, object]:
-        """Return the fields of the HTTP API's entry that define the merge."""
+    def _describe_updates(self, headers: tuple[UpdateHeader, ...]) -> list[dict[str, Any]]:
         members, settings = self.state.members, self.state.settings
         updates = [
             {"member": members.get_member(update.signer).name, "group": members.get_group_index(update.signer)}
             | {"sample_count": update.sample_count, "distance": update.distance, "code_bits": update.code_bits}
+            | {name: getattr(update, name) for name in ("matrix_distance", "step_count", "reported_sample_count")}
             for update in headers
         ]
+        entry = {"format_version": self.state.format_version, "updates": updates}
+        entry |= {name: getattr(settings, name) for name in ("merge", "clip_distance", "secure_aggregation")}
+        limits = compute_limit_fields(entry, settings.max_distance_ratio)
+        return [fields | limit for fields, limit in zip(updates, limits, strict=True)]
+
+    def _describe_merge(self, entry: Entry, headers: tuple[UpdateHeader, ...]) -> dict[str, object]:
+        """Return the fields of the HTTP API's entry that define the merge."""
+        settings = self.state.settings
         fields = {
             name: getattr(settings, name) for name in ("merge", "clip_distance", "compression", "secure_aggregation")
         }
@@ -346,7 +360,7 @@ class Checker:
         return fields | {
             "format_version": entry.format_version,
             "parent_hash": entry.parent_hash.hex(),
-            "updates": updates,
+            "updates": self._describe_updates(headers),
         }
 
     def _compute_next_members(self, entry: Entry) -> set[bytes]:

@@ -19,10 +19,10 @@ _ROUNDING_MARGIN = 1.01
 
 
 class Term(NamedTuple):
-    """One site's part of a sum. `sample_count` is the one in the ledger."""
+    """One site's part of a sum. `sample_count` is the one in the ledger, after the limits of its weight."""
 
     tensors: Tensors
-    sample_count: int
+    sample_count: float
 
 
 class _Sum(NamedTuple):

@@ -15,6 +15,7 @@ from harness.compute_faults import BIT_FLIP_KINDS, WRONG_KERNEL_KINDS
 from harness.outlier_rules import SumLimits, UpdateChange, list_sum_outliers
 from harness.reference_ring import reproduce_model
 from harness.repeated_updates import EarlierRound
+from harness.weight_limits import LIMIT_FIELDS, compute_limit_fields
 from harness.withholding import WithholdingLimits, list_withholding_errors
 
 DEFECT_CODES = ("invalid_update", "too_large", "wrong_base_model")
@@ -98,6 +99,10 @@ def check_outliers(timeline: Timeline, report: Report) -> None:
         if list_outliers(entry) != expected:
             message = f"round {round_number} excludes the outliers {list_outliers(entry)}; expected {expected}"
             report.add_violation("outlier", timeline.commit_times[round_number], message)
+        limits = [{name: item[name] for name in LIMIT_FIELDS if name in item} for item in entry["updates"]]
+        if limits != (expected_limits := compute_limit_fields(entry, max_ratio)):
+            message = f"round {round_number} has the weight limits {limits}; expected {expected_limits}"
+            report.add_violation("outlier", timeline.commit_times[round_number], message)
         merged_distances = [distances[update["member"]] for update in entry["updates"]]
         previous_median = statistics.median_low(merged_distances or [0]) or previous_median
 
@@ -126,6 +131,7 @@ def _compute_variance_ratio(updates: list[dict[str, Any]], clip_distance: float)
         if update["distance"] is None or update["matrix_distance"] is None:
             return math.inf
         clip_factor = clip_distance / update["distance"] if update["distance"] > clip_distance else 1.0
+        clip_factor *= update.get("step_scale", 1.0)
         step = update["sample_count"] * update["matrix_distance"] * clip_factor
         full_variance += step * step
         narrow_variance += step * step * NARROW_VARIANCE_FACTORS.get(update.get("code_bits", 8), 1.0)

@@ -2,11 +2,9 @@
 
 import pytest
 
-from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
 from tests.ledger.builders import Study
 from tests.ledger.test_keep_best import commit_rounds, find_best_round
-from tests.ledger.test_outlier_gaps import TRAINED, create_updates
 from tests.ledger.test_retention import KEEP_BEST, commit_round
 
 
@@ -19,11 +17,3 @@ def test_model_that_a_late_score_makes_the_best_is_retained():
     evaluations = tuple(study.create_evaluation(index, 0, auc=1.0) for index in range(2))
     commit_round(study, 0.5, 0.5, evaluations=evaluations)
     assert find_best_round(study) in study.history.retained.model_hashes
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the default limit is 1,000 median distances")
-def test_update_with_500_times_the_median_distance_is_not_merged_by_default():
-    study = Study(5)
-    diverged = TRAINED | {name: 500 * TRAINED[name] for name in ("distance", "matrix_distance")}
-    with pytest.raises(LedgerError, match="exactly the outliers"):
-        study.commit_entry(study.create_entry(create_updates(study, [TRAINED] * 4 + [diverged])))

@@ -60,11 +60,15 @@ class RingRound:
     def encode_chunk(self, name, index, scale):
         count, distance, *_ = self.profiles[name]
         chunks = {index: self.chunks[name][index]}
-        return self.codec.measure_chunks(chunks, self.base_chunks, count, scale, distance)[index].payload
+        return self.codec.measure_chunks(chunks, self.base_chunks, count, scale, distance, member_name=name)[
+            index
+        ].payload
 
     def merge_updates(self, scale=None):
         scale, generator, data = scale or self.choose_scale(), np.random.default_rng(0), b""
-        total_sample_count = sum(profile.sample_count for profile in self.profiles.values())
+        total_sample_count = sum(
+            scale.limit_sample_count(name, item.sample_count) for name, item in self.profiles.items()
+        )
         for index, base_chunk in enumerate(self.base_chunks):
             size = self.codec.get_payload_size(index)
             sums, masks = {group: bytearray(size) for group in self.groups.values()}, {}
@@ -88,6 +92,9 @@ class RingRound:
 
     def describe_entry(self, scale):
         fields = [{"member": name, **profile._asdict()} for name, profile in self.profiles.items()]
+        for item in fields:
+            item["merged_sample_count"] = scale.limit_sample_count(item["member"], item["sample_count"])
+            item["step_scale"] = scale.step_scales.get(item["member"], 1.0)
         ring_scale = msgspec.msgpack.decode(expand_map(encode_scale(scale)))
         return self.entry | {"updates": fields, "ring_scale": ring_scale}
 

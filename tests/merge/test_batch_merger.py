@@ -110,7 +110,7 @@ class Owner:
         self.health = mock.Mock(is_faulty=False, get_merge_test=lambda: self_test.get_merge_test("int2", "mean"))
         self.health.record_fault = MismatchError
         headers = [SimpleNamespace(update_id=b"", sample_count=count, distance=size) for count, size in inputs.weights]
-        merge = mock.Mock(layout=inputs.layout, health=self.health, group_updates=headers, sum_ids={})
+        merge = mock.Mock(layout=inputs.layout, health=self.health, group_updates=headers, sum_ids={}, step_scales={})
         merge.sample_count, merge.keeps_indices = inputs.sample_count, False
         self.reducer = PlainReducer(merge, mock.Mock(), inputs.codec, "int2")
         chunk_sets = [ChunkSet(Scratch(None, 2**20)) for _ in inputs.updates]

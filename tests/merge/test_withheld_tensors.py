@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+import math
 from unittest import mock
 
 import ml_dtypes
@@ -39,6 +40,11 @@ def create_update(seed, step_size=1.0, head_factor=1.0):
     return {name: (BASE[name] + generator.normal(0, step_sizes[name], BASE[name].shape)).astype("f4") for name in BASE}
 
 
+def measure_matrix_distance(update):
+    steps = (update[name].astype(float) - values.astype(float) for name, values in BASE.items() if values.ndim > 1)
+    return math.hypot(*map(np.linalg.norm, steps))
+
+
 class SecureRound:
     """The leader's choice of a scale for the round after `state`, with an update of each member."""
 
@@ -49,8 +55,8 @@ class SecureRound:
         self.arithmetic = RingRound(BASE, updates, sample_counts, names=names, code_bits=self.ring.codec.code_bits)
         self.arithmetic.groups = dict(zip(names, map(state.members.get_group_index, study.keys), strict=False))
         headers = tuple(
-            replace(study.create_update(index), **profile._asdict())
-            for index, profile in enumerate(self.arithmetic.profiles.values())
+            replace(study.create_update(index), matrix_distance=measure_matrix_distance(update), **profile._asdict())
+            for index, (update, profile) in enumerate(zip(updates, self.arithmetic.profiles.values(), strict=True))
         )
         self.predicted_scale = self.ring.predict_scale()
         scale = self.ring.select_scale(self.predicted_scale, headers, is_final=True)
@@ -195,8 +201,8 @@ def test_frozen_layer_is_not_reported():
     assert SecureRound(study, updates, [100] * 3).scale.withheld_tensors == {}
 
 
-def test_site_that_dominates_every_matrix_changes_no_float():
-    study = create_study(5)
+def test_site_that_dominates_every_matrix_changes_no_float_in_format_5():
+    study = create_study(5, format_version=5)
     secure_round = SecureRound(study, [*map(create_update, range(5))], [30_000, 100, 100, 100, 100])
     assert secure_round.scale.withheld_tensors == dict.fromkeys(BASE, "dominant_site")
     assert secure_round.list_unchanged_tensors() == [*BASE]
@@ -237,7 +243,7 @@ def test_withheld_tensors_are_predicted_and_return_once_enough_sites_change_them
 
 def test_matrix_that_misses_the_error_bound_is_withheld_until_the_codes_are_extended():
     """The three largest changes of the head are in one group, and each of 1000 sites adds a rounding error."""
-    study = create_study(1000)
+    study = create_study(1000, format_version=5)
     group = study.state.members.get_group(0)
     head_factors = [300 if key in group[:3] else 0.05 for key in study.keys[:1000]]
     even_updates = [*map(create_update, range(1000))]
@@ -340,12 +346,7 @@ def test_small_bfloat16_step_is_never_withheld(step_sizes):
         ([1, 1, 1, 1, 100], [120, 120, 120, 120, 520], 1000),
         ([1, 1, 1, 1, 1, 950, 950], [100] * 7, 1000),
         ([1, 1, 1, 1, 400], [100] * 5, 10**6),
-        pytest.param(
-            [1, 1, 1, 1, 50],
-            [75, 75, 75, 75, 700],
-            1000,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correct step may grow with the data"),
-        ),
+        ([1, 1, 1, 1, 50], [75, 75, 75, 75, 700], 1000),
     ],
 )
 def test_diverged_sites_do_not_stop_the_merge_of_the_other_sites(step_sizes, sample_counts, max_distance_ratio):
@@ -455,11 +456,16 @@ def test_matrix_that_one_site_dominates_below_the_limit_is_hidden():
     assert estimate_relative_error(62 / 60 * merged, updates[0]["head.weight"] - BASE["head.weight"]) > 0.1
 
 
-@pytest.mark.xfail(strict=True, reason="a group's masked sum hides a site only among the sites of that group")
-def test_consortium_in_several_groups_is_merged_if_its_steps_grow_with_the_data():
-    sample_counts = [*np.geomspace(100, 9400, 64).astype(int).tolist(), 146_000]
-    updates = [create_update(seed, count / 146_000) for seed, count in enumerate(sample_counts)]
-    assert SecureRound(create_study(65), updates, sample_counts).scale.withheld_tensors == {}
+@pytest.mark.parametrize("site_count", [65, 200])
+def test_consortium_in_several_groups_is_merged_if_its_steps_grow_with_the_data(site_count):
+    sample_counts = np.geomspace(100, 9400, site_count - 1).astype(int).tolist()
+    sample_counts.append(sum(sample_counts) * 52 // 48)
+    updates = [create_update(seed, count / sample_counts[-1]) for seed, count in enumerate(sample_counts)]
+    secure_round = SecureRound(create_study(site_count), updates, sample_counts)
+    assert secure_round.scale.withheld_tensors == {} and secure_round.list_unchanged_tensors() == []
+    assert len(secure_round.scale.max_sample_counts) == 1 and secure_round.scale.step_scales == {}
+    with pytest.raises(LedgerError, match="max_sample_counts"):
+        secure_round.check_scale(replace(secure_round.scale, max_sample_counts={}))
 
 
 @pytest.mark.parametrize(

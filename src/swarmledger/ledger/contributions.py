@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import ExclusionReason, UpdateHeader
+from swarmledger.ledger.formats.rules import FormatRules
 from swarmledger.ledger.masked_sums import ALL_GROUPS, MIN_SUM_UPDATE_COUNT, UNRESOLVED_DEVIATION_LEVEL, EarlierSum
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.settings import StudySettings
@@ -31,6 +32,7 @@ from swarmledger.ledger.sum_combinations import (
     count_combination_contributors,
     find_distinct_repeats,
 )
+from swarmledger.ledger.update_weights import WeightLimits, compute_weight_limits, limit_weight_ratios
 
 _MAX_DEVIATION_LEVEL_GAP = 5
 """A deviation counts beside one that is up to 32 times as large, and never beside one that is 64 times as large."""
@@ -86,6 +88,7 @@ class ContributionRule:
     members: MemberSet
     settings: StudySettings
     min_updates: int
+    format_rules: FormatRules
 
     @property
     def min_group_updates(self) -> int:
@@ -93,9 +96,24 @@ class ContributionRule:
         group_size = len(self.members) // self.members.group_count
         return max(MIN_SUM_UPDATE_COUNT, min(self.min_updates, group_size // 2 + 2))
 
+    def compute_weight_limits(self, updates: Collection[UpdateHeader]) -> WeightLimits:
+        return compute_weight_limits(updates, self.members, self.settings, self.format_rules)
+
     def select_updates(self, updates: Iterable[UpdateHeader]) -> Selection:
         """Keep the order of `updates`, which has no outliers."""
-        selected = list(updates)
+        listed = {update.signer: update for update in updates}
+        if not any(update.earlier_sums for update in listed.values()):
+            return self._select_weighted_updates([*listed.values()])
+        weighted = limit_weight_ratios(listed.values(), limits := self.compute_weight_limits(listed.values()))
+        selection = self._select_weighted_updates(weighted)
+        selected = [listed[update.signer] for update in selection.updates]
+        # Without the excluded groups, the medians can give the remaining updates other weights.
+        if 0 < len(selected) < len(listed) and self.compute_weight_limits(selected) != limits:
+            remaining = self.select_updates(selected)
+            return Selection(remaining.updates, selection.shortfalls + remaining.shortfalls)
+        return Selection(selected, selection.shortfalls)
+
+    def _select_weighted_updates(self, selected: list[UpdateHeader]) -> Selection:
         shortfalls = []
         if self.settings.secure_aggregation:
             groups = collections.defaultdict(list)

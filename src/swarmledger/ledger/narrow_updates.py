@@ -11,6 +11,7 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.update_weights import apply_weight_limits
 
 FULL_CODE_BITS = 8
 MAX_VARIANCE_RATIO = 1.5
@@ -46,9 +47,10 @@ def compute_variance_ratio(shares: Mapping[Key, float], narrow_code_bits: Mappin
     return 1 + math.fsum(shares[key] * (VARIANCE_FACTORS[bits] - 1) for key, bits in narrow_code_bits.items())
 
 
-def exceeds_error_limit(updates: Sequence[UpdateHeader], clip_distance: float) -> bool:
+def exceeds_error_limit(updates: Sequence[UpdateHeader], state: StudyState) -> bool:
     """Every update has passed `check_code_bits`."""
     if not (narrow_code_bits := {update.signer: update.code_bits for update in updates if update.code_bits}):
         return False
-    shares = compute_variance_shares(updates, clip_distance)
+    updates = apply_weight_limits(updates, state.contribution_rule.compute_weight_limits(updates))
+    shares = compute_variance_shares(updates, state.settings.effective_clip_distance)
     return compute_variance_ratio(shares, narrow_code_bits) > MAX_VARIANCE_RATIO

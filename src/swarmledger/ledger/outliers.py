@@ -13,6 +13,7 @@ from typing import Literal, NamedTuple
 from swarmledger.ledger.contributions import ContributionRule, find_contributors
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.update_weights import compute_clipped_change
 
 DIVERGENT_DISTANCE_RATIO = 10
 # A lower ratio counts if the update alone moves the model by this multiple of the median distance. Healthy sites
@@ -131,7 +132,7 @@ def find_dominant_changes(updates: Collection[UpdateHeader], rule: ContributionR
     clip_distance = settings.effective_clip_distance
     for terms in groups.values():
         term_count = len(terms)
-        terms.sort(key=lambda update: _compute_clipped_change(update, clip_distance))
+        terms.sort(key=lambda update: compute_clipped_change(update, clip_distance))
         while len(terms) > 1 and terms[-1].matrix_distance > limit:
             if not (_is_last_change_dominant(terms, clip_distance) or _may_lose_contributors(terms, rule)):
                 break
@@ -148,7 +149,7 @@ def _is_last_change_dominant(terms: Sequence[UpdateHeader], clip_distance: float
 
     So it must also dominate with equal weights, or have a divergent change per sample.
     """
-    changes = [_compute_clipped_change(update, clip_distance) for update in terms]
+    changes = [compute_clipped_change(update, clip_distance) for update in terms]
     weighted_changes = [change * update.sample_count for change, update in zip(changes, terms, strict=True)]
     if weighted_changes[-1] <= _MAX_MASKED_SUM_DOMINANCE_RATIO * math.fsum(weighted_changes[:-1]):
         return False
@@ -163,14 +164,9 @@ def _may_lose_contributors(terms: Sequence[UpdateHeader], rule: ContributionRule
     if len(find_contributors(terms, settings)) < required_count:
         return False
     smallest, largest = (
-        _compute_clipped_change(terms[index], settings.effective_clip_distance) for index in (-required_count, -1)
+        compute_clipped_change(terms[index], settings.effective_clip_distance) for index in (-required_count, -1)
     )
     return _NORM_ROUNDING_MARGIN * largest >= settings.max_distance_ratio * smallest
-
-
-def _compute_clipped_change(update: UpdateHeader, clip_distance: float) -> float:
-    is_clipped = update.distance > clip_distance
-    return update.matrix_distance * (clip_distance / update.distance if is_clipped else 1.0)
 
 
 def find_dominant_sites(updates: Collection[UpdateHeader], max_ratio: float) -> set[Key]:

@@ -189,7 +189,7 @@ class StudyState:
 
     @functools.cached_property
     def contribution_rule(self) -> ContributionRule:
-        return ContributionRule(self.members, self.settings, self.min_updates)
+        return ContributionRule(self.members, self.settings, self.min_updates, self.rules)
 
     @property
     def last_round(self) -> int | None:

@@ -138,7 +138,7 @@ def _check_update_list(state: StudyState, value: Entry | MaskedList) -> None:
         raise LedgerError(f"the updates of {subject} are not in group order")
     if value.updates and (state.configuration.is_paused or len(value.updates) < state.min_updates):
         raise LedgerError(f"{subject} merges while the study is paused, or fewer than min_updates updates")
-    if exceeds_error_limit(value.updates, state.settings.effective_clip_distance):
+    if exceeds_error_limit(value.updates, state):
         raise LedgerError(f"the narrow updates of {subject} exceed the limit on the rounding error")
 
 

@@ -29,6 +29,7 @@ from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.scores import Scoreboard, SiteScores
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import format_fingerprint
+from swarmledger.ledger.update_weights import WeightLimits, compute_weight_limits
 from swarmledger.packing import expand_map
 
 _UNIX_EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
@@ -71,6 +72,7 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
     names = {member.key: member.name for member in (*members, *next_members)} if entry.awaited_keys else {}
     awaited_names = [names.get(key) or format_fingerprint(key) for key in entry.awaited_keys]
     decisions = [_describe_decision(decision, members) for decision in entry.decisions]
+    limits = compute_weight_limits(entry.updates, members, settings, entry.rules)
     return {
         "round": entry.round,
         # An audit bundle holds these descriptions, so those of earlier formats must not change.
@@ -82,7 +84,10 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
         "proposed_at": _format_time(entry.proposed_at_milliseconds),
         "members": [member.name for member in members],
         "next_members": [member.name for member in next_members],
-        "updates": [_describe_update(update, members, entry.format_version, code_hash) for update in entry.updates],
+        "updates": [
+            _describe_update(update, members, entry.format_version, code_hash) | describe_weight_limit(update, limits)
+            for update in entry.updates
+        ],
         "excluded": [
             {"member": members[index].name, "reason": reason.name.lower()} for index, reason in entry.excluded
         ],
@@ -256,6 +261,14 @@ def _describe_update(
         **({"code_bits": update.code_bits} if update.code_bits else {}),
         **({"code_hash": code_hash} if update.code_hash_prefix else {}),
         **({"index_digest": update.index_digest.hex()} if update.index_digest else {}),
+    }
+
+
+def describe_weight_limit(update: UpdateHeader, limits: WeightLimits) -> dict[str, float]:
+    sample_count, step_scale = limits.get(update.signer, (update.sample_count, 1.0))
+    return {
+        **({"merged_sample_count": sample_count} if sample_count != update.sample_count else {}),
+        **({"step_scale": step_scale} if step_scale != 1 else {}),
     }
 
 

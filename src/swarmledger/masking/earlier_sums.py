@@ -23,6 +23,7 @@ from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.update_weights import WeightLimits, compute_weight_limits, limit_weight_ratios
 from swarmledger.masking.matrix_differences import add_matrix_counts
 from swarmledger.masking.ring import has_format_2_scale
 from swarmledger.masking.seeds import round_up_distance
@@ -129,7 +130,7 @@ async def list_comparable_rounds(
     matrix and has a sketch of this site.
     """
     hashes = history.model_hashes[: history.state.round + 1]
-    originals = await _find_original_models(hashes, read_entry)
+    originals = await _find_original_models(history, hashes, read_entry)
     models = [originals[item] for item in hashes]
     base = originals.get(header.base_model_hash, header.base_model_hash)
     adjacent_rounds = collections.defaultdict(list)
@@ -219,7 +220,7 @@ def _keeps_matrices(entry: Entry) -> bool:
 
 
 async def _find_original_models(
-    hashes: Sequence[bytes], read_entry: Callable[[int], Awaitable[Entry]]
+    history: History, hashes: Sequence[bytes], read_entry: Callable[[int], Awaitable[Entry]]
 ) -> dict[bytes, bytes]:
     """Map each round's model hash to that of the first model which equals it up to the rounding of a secure merge.
 
@@ -233,7 +234,7 @@ async def _find_original_models(
         numbers = []
         if originals[base_hash] in merged_bases:
             entry = await read_entry(round_number)
-            numbers = list_repeated_rounds(entry.updates)
+            numbers = list_repeated_rounds(_limit_weight_ratios(history, entry, entry.updates))
             if _keeps_matrices(entry) or any(update.earlier_sums for update in entry.updates):
                 merged_bases.add(merged_hash)
         earlier_models = (originals[hashes[number]] for number in numbers if hashes[number] != hashes[number - 1])
@@ -251,7 +252,7 @@ def find_overlapping_rounds(history: History, entry: Entry) -> set[int]:
         return set()
     masked_list, members = find_masked_list(entry.decisions), history.get_members(entry.round)
     groups = collections.defaultdict(list)
-    for update in masked_list.updates if masked_list else entry.updates:
+    for update in _limit_weight_ratios(history, entry, masked_list.updates if masked_list else entry.updates):
         groups[members.get_group_index(update.signer)].append(update)
     round_numbers: set[int] = set()
     for updates in groups.values():
@@ -324,6 +325,8 @@ def list_earlier_sums(
         listed_weight := _compute_weight(listed, settings)
     ):
         weight_ratio = _compute_weight(header, history.state.settings) / listed_weight
+        if limit := _compute_weight_limits(history, entry, updates).get(listed.signer):
+            weight_ratio *= limit.compute_divisor(listed)
     records = describe_earlier_sums(listed.signer, updates, members, settings, weight_ratio, not is_assumed)
     if is_near and weight_ratio is not None:
         is_similar = distance >= MAX_REPEAT_DISTANCE
@@ -338,6 +341,17 @@ def list_earlier_sums(
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio
     return [add_matrix_counts(record, *arguments) for record in records]
+
+
+def _compute_weight_limits(history: History, entry: Entry, updates: Sequence[UpdateHeader]) -> WeightLimits:
+    members, settings = history.get_members(entry.round), history.get_settings(entry.round)
+    return compute_weight_limits(updates, members, settings, entry.rules)
+
+
+def _limit_weight_ratios(history: History, entry: Entry, updates: Sequence[UpdateHeader]) -> Sequence[UpdateHeader]:
+    if not any(update.earlier_sums for update in updates):
+        return updates
+    return limit_weight_ratios(updates, _compute_weight_limits(history, entry, updates))
 
 
 def _has_zero_sum(history: History, entry: Entry) -> bool:

@@ -9,12 +9,14 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, MaskedList, UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.update_weights import limit_weight_ratios
 from swarmledger.masking.matrix_differences import find_repeated_matrices
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits, find_inaccurate_matrices
 from swarmledger.merge.ring.lanes import EXTENDED_CODE_BITS, NARROW_CODE_BITS
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, check_range, decode_scale, encode_scale
+from swarmledger.merge.ring.segments import RingLayout
 from swarmledger.merge.ring.withholding import ExposureRule
 from swarmledger.merge.schema import SchemaError
 
@@ -39,6 +41,10 @@ def _is_format_2_scale(data: bytes) -> bool:
     except msgspec.DecodeError:
         return False
     return True
+
+
+def _copy_weight_limits(source: RingScale, scale: RingScale) -> RingScale:
+    return replace(scale, max_sample_counts=source.max_sample_counts, step_scales=source.step_scales)
 
 
 def decode_previous_scale(state: StudyState) -> RingScale | None:
@@ -67,6 +73,7 @@ class RoundRing:
         settings = state.settings
         members = state.members
         self._members = members
+        self._contribution_rule = state.contribution_rule
         self._groups = {member.name: members.get_group_index(member.key) for member in members}
         self._previous_scale = previous_scale = decode_previous_scale(state)
         self._previous_profiles: dict[str, UpdateProfile] = {}
@@ -75,7 +82,10 @@ class RoundRing:
             self._previous_profiles = self._list_profiles(state.previous_masked_list.updates)
             recorded_counts = previous_scale.sample_counts
             known_counts = {name: count for name, count in recorded_counts.items() if name in self._groups}
-            known_counts |= {name: profile.sample_count for name, profile in self._previous_profiles.items()}
+            known_counts |= {
+                name: previous_scale.limit_sample_count(name, profile.sample_count)
+                for name, profile in self._previous_profiles.items()
+            }
         self._was_extended = previous_scale is not None and previous_scale.needs_extended_codes
         code_bits = EXTENDED_CODE_BITS if self._was_extended else choose_code_bits(known_counts, self._groups)
         self._exposure_rule = ExposureRule(state.contribution_rule.min_group_updates, settings.max_distance_ratio)
@@ -114,13 +124,20 @@ class RoundRing:
 
         A scale of format 3 may have been chosen before the upgrade.
         """
-        scale, updates = self.decode_scale(masked_list.scale), self._weigh_updates(masked_list.updates)
+        scale = self.decode_scale(masked_list.scale)
+        limits = self._compute_weight_limits(masked_list.updates)
+        if scale != _copy_weight_limits(limits, scale):
+            raise SchemaError(
+                f"the scale's max_sample_counts and step_scales are {scale.max_sample_counts} and {scale.step_scales}, "
+                f"expected {limits.max_sample_counts} and {limits.step_scales}"
+            )
+        updates = self._weigh_updates(masked_list.updates, scale)
         check_range(scale, updates)
         if scale.index_sites != (expected := self._list_index_sites(masked_list.updates)):
             raise SchemaError(f"the scale's index_sites are {scale.index_sites}, expected {expected}")
         if scale.format_version >= 4:
             rule = self._exposure_rule
-            repeated_names = find_repeated_matrices(masked_list.updates, self._members, updates.layout, rule)
+            repeated_names = self._find_repeated_matrices(masked_list.updates, updates.layout)
             reasons = rule.find_exposed_matrices(updates) | rule.find_exposed_vectors(updates)
             for name, reason in (*reasons.items(), *dict.fromkeys(repeated_names, "repeated_update").items()):
                 if name not in scale.withheld_tensors:
@@ -134,12 +151,13 @@ class RoundRing:
         """Return the scale that suits the last decided list, so that the sites can upload before all have trained."""
         if self._previous_scale is None:
             return b""
-        previous_updates = self.codec.weigh_updates(self._previous_profiles, self._groups)
+        previous_updates = self.codec.weigh_updates(self._previous_profiles, self._groups, self._previous_scale)
         if (scale := self._fitter.predict_scale(previous_updates, self._previous_scale)) is None:
             return b""
         is_extended = self._was_extended and self._needs_extended_codes(previous_updates)
         reasons = self._previous_scale.withheld_tensors
         withheld = {name: item for name, item in reasons.items() if item not in ("inaccurate", "repeated_update")}
+        scale = _copy_weight_limits(self._previous_scale, scale)
         return encode_scale(replace(scale, withheld_tensors=withheld, needs_extended_codes=is_extended))
 
     def select_scale(
@@ -157,17 +175,21 @@ class RoundRing:
         if _is_format_2_scale(data):
             # A new leader has adopted the directive of a list that was decided before the upgrade.
             return data
-        weighted_updates = self._weigh_updates(updates)
         current = decode_scale(data) if data else None
+        # The first updates would often dominate their groups, so the predicted limits last until the list is final.
+        limits = self._compute_weight_limits(updates) if is_final else current
+        weighted_updates = self._weigh_updates(updates, limits)
         if (scale := self._fit_scale(current, weighted_updates, is_final, pending_counts)) is None:
             return b""
+        if limits is not None:
+            scale = _copy_weight_limits(limits, scale)
         if current is not None:
             scale = replace(
                 scale, withheld_tensors=current.withheld_tensors, needs_extended_codes=current.needs_extended_codes
             )
         if is_final:
             rule = self._exposure_rule
-            repeated_names = find_repeated_matrices([*updates], self._members, weighted_updates.layout, rule)
+            repeated_names = self._find_repeated_matrices(updates, weighted_updates.layout)
             withheld = rule.find_withheld_tensors(scale, weighted_updates, repeated_names)
             needs_extended_codes = scale.needs_extended_codes or "inaccurate" in withheld.values()
             if scale.code_bits == EXTENDED_CODE_BITS:
@@ -215,8 +237,23 @@ class RoundRing:
         scale = ScaleFitter(NARROW_CODE_BITS, self._groups, {}).select_scale(None, updates, True)
         return scale is not None and bool(find_inaccurate_matrices(scale, updates))
 
-    def _weigh_updates(self, updates: Iterable[UpdateHeader]) -> WeightedUpdates:
-        return self.codec.weigh_updates(self._list_profiles(updates), self._groups)
+    def _compute_weight_limits(self, updates: Collection[UpdateHeader]) -> RingScale:
+        """Return a scale that has nothing but the limits of the list `updates`."""
+        limits, scale = self._contribution_rule.compute_weight_limits(updates), RingScale(0, [], [])
+        for update in sorted((item for item in updates if item.signer in limits), key=lambda item: item.signer):
+            name, limit = self._members.get_member(update.signer).name, limits[update.signer]
+            if limit.sample_count != update.sample_count:
+                scale.max_sample_counts[name] = limit.sample_count
+            if limit.step_scale != 1:
+                scale.step_scales[name] = limit.step_scale
+        return scale
+
+    def _find_repeated_matrices(self, updates: Collection[UpdateHeader], layout: RingLayout) -> list[str]:
+        weighted = limit_weight_ratios(updates, self._contribution_rule.compute_weight_limits(updates))
+        return find_repeated_matrices(weighted, self._members, layout, self._exposure_rule)
+
+    def _weigh_updates(self, updates: Iterable[UpdateHeader], scale: RingScale | None) -> WeightedUpdates:
+        return self.codec.weigh_updates(self._list_profiles(updates), self._groups, scale)
 
     def _list_profiles(self, updates: Iterable[UpdateHeader]) -> dict[str, UpdateProfile]:
         members = self._members

@@ -89,9 +89,10 @@ class WidthAllocator:
         self._collector = collector
         self._detector = detector
         self._state = state = draft.state
-        self._clip_distance = state.settings.effective_clip_distance
         is_enabled = allows_narrow_updates(state) and state.settings.close_early
-        self._shares = compute_variance_shares(last_updates, self._clip_distance) if is_enabled else {}
+        self._shares = (
+            compute_variance_shares(last_updates, state.settings.effective_clip_distance) if is_enabled else {}
+        )
         self._next_allocation_at = -math.inf
         self._narrow_keys: set[Key] = set()
         self._full_upload_seconds = -math.inf
@@ -109,7 +110,7 @@ class WidthAllocator:
                 self._allocate_widths()
         elif draft.now >= draft.deadline - _MIN_TIME_RATIO * self._full_upload_seconds and not table.submitting:
             # The sites that are still training may miss the deadline, by which a second upload has to end.
-            if exceeds_error_limit(self._collector.selection.updates, self._clip_distance):
+            if exceeds_error_limit(self._collector.selection.updates, self._state):
                 self._collector.refuse_narrow_updates()
 
     def _allocate_widths(self) -> None:

@@ -293,7 +293,7 @@ class UpdateCollector:
         if not listed:
             self._draft.reopen_collection()
             return
-        if exceeds_error_limit(listed, self._state.settings.effective_clip_distance):
+        if exceeds_error_limit(listed, self._state):
             self.refuse_narrow_updates()
             return
         self._draft.seal_updates(listed)

@@ -27,7 +27,7 @@ class MismatchHandler:
         self._faulty_keys: set[Key] = set()
         self._accused_indices: set[int] = set()
         """The owners whose chunks made a model impossible."""
-        self._bound = MergeBound(draft.state.settings)
+        self._bound = MergeBound(draft.state)
 
     def list_faulty_members(self) -> tuple[int, ...]:
         """Return the entry's `faulty_members`."""

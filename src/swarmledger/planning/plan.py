@@ -6,10 +6,11 @@ import math
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader, compute_merge_id
+from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.state import StudyState
 from swarmledger.planning.owners import Owners
+from swarmledger.protocol.list_ids import compute_list_id
 from swarmledger.protocol.reports import ModelId, PredictedUpdate, compute_attempt_id, compute_plan_id
 
 logger = logging.getLogger(__name__)
@@ -191,5 +192,5 @@ class PlanDraft:
         self.plan = self.plan._replace(
             updates=updates, scale=scale, stall=None, predicted_updates=(), max_predicted_distance=0.0
         )
-        self.merge_id = compute_merge_id(self.state.entry_hash, updates, scale) if updates else b""
+        self.merge_id = compute_list_id(self.state, updates, scale) if updates else b""
         self.progressed_at = self.now

@@ -24,6 +24,7 @@ from swarmledger.planning.collection import UpdateCollector
 from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.plan import PlanDraft
 from swarmledger.protocol.deadlines import get_margin_seconds
+from swarmledger.protocol.list_ids import compute_step_scales
 from swarmledger.protocol.reports import PredictedUpdate
 
 # The members keep the masked sums of a wrong prediction, because a successor may still decide it.
@@ -134,4 +135,6 @@ class ListPredictor:
             replace(updates[len(updates) // 2], signer=key, update_id=item.update_id, sample_count=item.sample_count)
             for key, item in self._table.streaming.items()
         ]
+        if compute_step_scales(self._state, signed_updates + unsigned_updates):
+            return False
         return not (unsigned_updates and self._state.find_outliers(signed_updates + unsigned_updates))

@@ -3,15 +3,17 @@
 import math
 
 from swarmledger.ledger.entry import UpdateHeader
-from swarmledger.ledger.settings import StudySettings
+from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.update_weights import apply_weight_limits
 from swarmledger.merge.distance import compute_max_distance
 
 
 class MergeBound:
     """Caches the bound of the last list, because every step asks for it."""
 
-    def __init__(self, settings: StudySettings) -> None:
-        self._settings = settings
+    def __init__(self, state: StudyState) -> None:
+        self._settings = state.settings
+        self._rule = state.contribution_rule
         self._updates: tuple[UpdateHeader, ...] = ()
         self._max_distance = math.inf
 
@@ -25,7 +27,7 @@ class MergeBound:
                     item.distance,
                     f"int{item.code_bits}" if item.code_bits else settings.update_encoding,
                 )
-                for item in updates
+                for item in apply_weight_limits(updates, self._rule.compute_weight_limits(updates))
             ]
             self._max_distance = compute_max_distance(
                 terms, settings.merge, settings.clip_distance, settings.merged_encoding

@@ -134,7 +134,10 @@ class PlainAggregation:
         return header
 
     def create_reducer(self, merge: Merge) -> Reducer:
-        return PlainReducer(merge, self._inputs, self._codec, self._state.settings.compression)
+        codec, compression = self._codec, self._state.settings.compression
+        if merge.step_scales:
+            codec = create_codec(self._layout, compression, "clipped_mean", 1.0, self._state.entry_hash)
+        return PlainReducer(merge, self._inputs, codec, compression)
 
     def advance_round(self, announcements: Announcements) -> None:
         """A plain round transfers nothing but chunks."""

@@ -158,7 +158,7 @@ class Gather:
         self._round_number = state.round + 1
         self._base_hash = state.model_hash
         self._study = state
-        self._merge_bound = MergeBound(state.settings)
+        self._merge_bound = MergeBound(state)
         self._services = services
         self._store = services.store
         self._downloader = services.downloader

@@ -7,12 +7,12 @@ import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
-from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader, has_index_conflict
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
+from swarmledger.protocol.list_ids import compute_step_scales, compute_sum_id
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.reports import compute_attempt_id
 from swarmledger.round.assignment import Assignment
@@ -84,10 +84,11 @@ class Merge:
         self.difference = difference
         self.sample_count = sum(update.sample_count for update in updates)
         self.keeps_indices = has_index_conflict(updates)
+        self.step_scales = compute_step_scales(state, updates)
         self.group_index = state.members.get_group_index(services.signer.key)
         self.group_updates = groups.get(self.group_index, [])
         self.sum_ids = {
-            index: compute_attempt_id(hash_value([item.update_id for item in group]), attempt)
+            index: compute_attempt_id(compute_sum_id(group, self.step_scales), attempt)
             for index, group in groups.items()
         }
         """A partial sum is named by its inputs, so it stays valid when another group's list changes."""
@@ -106,11 +107,13 @@ class Merge:
         self._runtime = services.context.runtime
 
     def has_updates(self, updates: tuple[UpdateHeader, ...]) -> bool:
-        """Return whether this is the merge of `updates`. A predicted list has the IDs, and no index conflict."""
+        """Return whether this is the merge of `updates`. A prediction has no index conflict and no scaled step."""
         if updates is not self._equal_updates:
             if [update.update_id for update in self.updates] != [update.update_id for update in updates]:
                 return False
             if has_index_conflict(updates) != self.keeps_indices:
+                return False
+            if compute_step_scales(self._state, updates) != self.step_scales:
                 return False
             self._equal_updates = updates
         return True

@@ -104,11 +104,17 @@ class PlainReducer:
         return NativeRuns(results, are_runs_equal, has_passed_test, second.base_checksums)
 
     def _create_batch(self, loaded: LoadedChunks, bases: Mapping[int, Buffer]) -> MergeBatch | None:
-        updates = [(header.sample_count, header.distance) for header in self.merge.group_updates]
-        if (parameters := self._codec.get_merge_parameters(updates, self.merge.sample_count)) is None:
+        if (parameters := self._codec.get_merge_parameters(self._list_weights(), self.merge.sample_count)) is None:
             return None
         return batch_merger.create_batch(self._layout, parameters, loaded.buffers, bases)._replace(with_digests=True)
 
     def _weigh_inputs(self, inputs: Sequence[Buffer]) -> list[MergeInput]:
-        pairs = zip(inputs, self.merge.group_updates, strict=True)
-        return [MergeInput(data, header.sample_count, header.distance) for data, header in pairs]
+        return [MergeInput(data, *weight) for data, weight in zip(inputs, self._list_weights(), strict=True)]
+
+    def _list_weights(self) -> list[tuple[int, float]]:
+        """Return each sample count and distance. With `step_scales`, the codec clips at a distance of 1."""
+        scales = self.merge.step_scales
+        return [
+            (header.sample_count, 1 / scales.get(header.signer, 1.0) if scales else header.distance)
+            for header in self.merge.group_updates
+        ]

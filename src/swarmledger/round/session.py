@@ -13,10 +13,11 @@ import msgspec
 
 from swarmledger import tuning
 from swarmledger.archive.download import Download
-from swarmledger.ledger.entry import Entry, UpdateHeader, compute_merge_id
+from swarmledger.ledger.entry import Entry, UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.codecs import estimate_update_size
+from swarmledger.protocol.list_ids import compute_list_id
 from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.progress_marks import ProgressMarks
 from swarmledger.protocol.reports import MergeProgress, PredictedUpdate, compute_attempt_id
@@ -237,7 +238,7 @@ class RoundSession:
             return
         state = self._state
         services = self._services
-        list_id = compute_merge_id(state.entry_hash, updates, self._aggregation.scale)
+        list_id = compute_list_id(state, updates, self._aggregation.scale)
         merge_id = compute_attempt_id(list_id, self._attempt)
         merge = Merge(
             state, updates, list_id, self._attempt, self._replace_difference(merge_id), self._inputs, services

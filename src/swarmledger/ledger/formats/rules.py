@@ -63,6 +63,8 @@ class FormatRules:
         self.has_closing_entries = version >= 6
         """Entries without updates follow the finish. Before, only an upgrade does (`format_5_upgrade.py`)."""
         self.has_model_drops = version >= 6
+        self.limits_update_weights = version >= 6
+        """A distant step is scaled down, and a dominant masked update counts less (`ledger/update_weights.py`)."""
 
 
 @functools.cache

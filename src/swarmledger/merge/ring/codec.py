@@ -107,14 +107,16 @@ class RingCodec:
         distance: float = 0.0,
         secrets: LaneSecrets = _NO_SECRETS,
         has_checksums: bool = False,
+        member_name: str = "",
     ) -> dict[int, MeasuredChunk]:
         """Validate and measure `chunks`, by their indices. One native call encodes the matrices of all.
 
         The same rotation gives their unmasked payloads at `scale`, which must have passed `check_scale`, for an update
         at `distance` from the base model. A payload that leaves the site needs `secrets`. With `has_checksums`, its
-        last lane is that of `masking/checksums.py`.
+        last lane is that of `masking/checksums.py`. `member_name` selects the limits of its weight in `scale`.
         """
-        matrix_runs, weight = self._ring_layout.matrix_runs, self._compute_weight(sample_count, distance)
+        matrix_runs = self._ring_layout.matrix_runs
+        merged_count, weight = self._compute_weight(member_name, sample_count, distance, scale)
         flag_key = secrets.flag_seed[:DIGEST_SIZE].ljust(DIGEST_SIZE, b"\0")
         computes_digests = native.is_enabled() and native.HAS_BATCH_DIGESTS
         jobs = {}
@@ -141,7 +143,7 @@ class RingCodec:
                 flag_key,
                 self.code_bits,
                 self._has_row_flags,
-                is_clipped=weight != sample_count,
+                is_clipped=weight != merged_count,
                 computes_digests=computes_digests,
             )
         lane_sums = (native.kernels if native.is_enabled() else payloads).encode_payloads(tuple(jobs.values()))
@@ -167,14 +169,19 @@ class RingCodec:
         """Return the public summary, given the measurements of all chunks in order."""
         return encode_summary(self._ring_layout, measurements)
 
-    def weigh_updates(self, profiles: Mapping[str, UpdateProfile], groups: Mapping[str, int]) -> WeightedUpdates:
-        """`profiles` and `groups` map members' names to their updates and to their groups."""
-        weights = np.array([self._compute_weight(item.sample_count, item.distance) for item in profiles.values()])
+    def weigh_updates(
+        self, profiles: Mapping[str, UpdateProfile], groups: Mapping[str, int], scale: RingScale | None = None
+    ) -> WeightedUpdates:
+        """`profiles` and `groups` map members' names to their updates and groups. `scale` can limit the weights."""
+        pairs = {
+            name: self._compute_weight(name, item.sample_count, item.distance, scale) for name, item in profiles.items()
+        }
+        weights = np.array([weight for _, weight in pairs.values()])
         summaries = decode_summaries(self._ring_layout, [item.amplitudes for item in profiles.values()])
         decayed_matrices = [item.decayed_matrices for item in profiles.values()]
         return WeightedUpdates(
             self._ring_layout,
-            {name: item.sample_count for name, item in profiles.items()},
+            {name: sample_count for name, (sample_count, _) in pairs.items()},
             np.array([groups[name] for name in profiles], np.intp),
             create_decay_mask(self._ring_layout, decayed_matrices),
             create_shrinkage_mask(self._ring_layout, decayed_matrices),
@@ -275,9 +282,15 @@ class RingCodec:
         is_unchanged = np.frombuffer(job.is_unchanged, bool)
         return self._merged_codec.encode_merged(index, b"".join(exact), codes, non_negative_runs, is_unchanged, base)
 
-    def _compute_weight(self, sample_count: int, distance: float) -> float:
-        clip_factor = self._rule.compute_scale(distance)
-        return sample_count * (1.0 if clip_factor is None else clip_factor)
+    def _compute_weight(
+        self, member_name: str, sample_count: int, distance: float, scale: RingScale | None
+    ) -> tuple[int, float]:
+        """Return the update's term in the mean's divisor, and the factor of its step."""
+        step_scale = self._rule.compute_scale(distance)
+        if scale is not None:
+            sample_count = scale.limit_sample_count(member_name, sample_count)
+            step_scale = scale.step_scales.get(member_name, step_scale)
+        return sample_count, sample_count * (1.0 if step_scale is None else step_scale)
 
     def _count_packed_lanes(self, index: int) -> int:
         return lanes.count_packed_lanes(self._ring_layout.count_codes(index), self.code_bits)

@@ -34,6 +34,7 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     `withheld_tensors` get codes of 0 (withholding.py). `needs_extended_codes` selects the next round's code size.
     `index_sites` are the sites that change the index tensors, if they are a majority of the list (vectors.py).
     `has_row_flags` (rows.py) is false until a study's first entry of format 4, because they enlarge the payloads.
+    `max_sample_counts` and `step_scales` have the limits of `ledger/update_weights.py`, by member name.
     """
 
     code_bits: int
@@ -46,6 +47,11 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     needs_extended_codes: bool = False
     index_sites: list[str] = []
     has_row_flags: bool = False
+    max_sample_counts: dict[str, Annotated[int, msgspec.Meta(ge=1)]] = {}
+    step_scales: dict[str, Annotated[float, msgspec.Meta(gt=0, le=1)]] = {}
+
+    def limit_sample_count(self, member_name: str, sample_count: int) -> int:
+        return min(sample_count, self.max_sample_counts.get(member_name, sample_count))
 
 
 class WeightedUpdates(NamedTuple):

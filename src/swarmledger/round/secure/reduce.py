@@ -68,6 +68,10 @@ class MaskedReducer:
         self._scale = masked_round.ring.decode_scale(scale)
         self._codec = masked_round.ring.get_codec(self._scale)
         self.code_bits = self._codec.code_bits
+        get_member = masked_round.state.members.get_member
+        self._sample_count = sum(
+            self._scale.limit_sample_count(get_member(item.signer).name, item.sample_count) for item in merge.updates
+        )
         self._masked_sum = masked_round.inputs.get_chunks(self.masked_sum_id)
         self._added_chunks: list[int] = []
         """The owned chunks whose masked sums this peer computes from the updates."""
@@ -177,7 +181,7 @@ class MaskedReducer:
     def _combine_chunks(
         self, sums: Mapping[int, Sequence[Buffer]], bases: Mapping[int, Buffer]
     ) -> dict[int, EncodedChunk]:
-        counts = len(self.merge.updates), self.merge.sample_count
+        counts = len(self.merge.updates), self._sample_count
         merged = self._codec.combine_sums(sums, bases, *counts, self._scale)
         pairs = zip(merged.items(), hash_chunks([chunk for _, chunk in merged.values()]), strict=True)
         return {index: EncodedChunk(data, digest, self._codec.merged_encoding) for (index, (data, _)), digest in pairs}

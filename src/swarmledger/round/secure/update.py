@@ -224,7 +224,8 @@ class StagedSubmission(Submission):
         codec = self._ring.get_codec(masked.scale) if masked else self._ring.codec
 
         def compute_payloads(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[_ChunkDetails]]:
-            parameters = (masked.scale, masked.distance, masked.secrets, masked.has_checksums) if masked else ()
+            name = self._member_name
+            parameters = (masked.scale, masked.distance, masked.secrets, masked.has_checksums, name) if masked else ()
             selected = {index: chunks[index] for index in bases}
             measured = codec.measure_chunks(selected, bases, self.sample_count, *parameters)
             results = {}
