@@ -5,5 +5,5 @@
 - **Cause:** the leader waited for the next members' downloads without asking whether they could end.
 - **Fix:** a heartbeat of protocol 8 says whether the backfill lacks space. The leader waits only if every missing model can still reach a majority (`can_store_missing_models`).
 - **Rejected, not built:** a timeout on the count of held models. It would delay every round, and end the wait during one slow download.
-- **Limit:** a joiner of 0.5.0 counts as full only once it has no space for the open round.
+- **A joiner of 0.5.0** does not report that, and still held every round. For such a site, the leader now takes four failure timeouts plus twice the time of its concurrent downloads without a new model for a full disk (`replica/backfill_monitor.py`). The verdict lasts until the site gains a model or restarts, so each leader waits once.
 - **Test:** `test_joiner_without_space_for_older_models_does_not_hold_rounds_until_their_deadline`

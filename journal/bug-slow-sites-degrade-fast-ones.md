@@ -1,4 +1,4 @@
-# Two slow sites get the fast ones degraded, and a secure round stalls (open)
+# Two slow sites get the fast ones degraded, and a secure round stalls
 
 Found by a model acting as tester of the core.
 
@@ -8,6 +8,10 @@ Found by a model acting as tester of the core.
 
 **Cause.** Two fast owners got no chunk from either slow site, and report both as withholding. `find_degraded_members` then sees four members with two pairs each, and the tie picks the lower indices. `MemberTable._record_status` ignores a degraded member's signed update, even if `min_updates` needs it. By the code, that lasts until a slow site delivers a chunk to them, or for 17 intervals.
 
-**Proposed fix.** Count a report of withholding only against its source. Count a degraded member's update whenever the round cannot merge without it.
+**Fix.** A status of protocol 8 says which sources pass the receiver's probes, and such a report counts only against its source. For the reports of 0.5.0, a tie goes against the member that most receivers name.
 
-**Test.** `test_owners_that_report_two_slow_sources_are_not_degraded`, an expected failure. It shows the wrong choice, and not the stall.
+**Not built.** Counting a degraded member's update when `min_updates` needs it. The owners pull that update anyway, and its first chunk ends their reports.
+
+**Cost.** One more field in a status.
+
+**Tests.** `tests/protocol/test_degraded_members.py`, whose first test was an expected failure, and `test_owners_that_find_three_sources_withholding_stay_in_the_rounds`. The tester's real peers were not run again.

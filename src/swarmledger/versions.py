@@ -10,6 +10,8 @@ OMITTED_DECISIONS_VERSION = 8
 """The first version that completes a proposed entry from its own decisions."""
 BATCH_RENEWAL_VERSION = 8
 """The first version that understands a `BatchRenewal`."""
+BACKFILL_SPACE_VERSION = 8
+"""The first version that reports `lacks_backfill_space`."""
 SLOT_RANK_VERSION = 8
 """The first version whose agent ranks a study by its merges instead of its rounds."""
 

@@ -23,6 +23,7 @@ STATUS = {
     "disconnected_members": (),
     "leader_failure": None,
     "non_serving_members": (),
+    "withholding_members": (),
     "lost_update_ids": (),
     "announcement": None,
     "model_round": 0,

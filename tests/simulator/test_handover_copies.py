@@ -1,6 +1,7 @@
 """Any mix of changes leaves every retained model and shared file on a majority of the resulting members."""
 
 import asyncio
+import functools
 import hashlib
 import math
 
@@ -17,6 +18,7 @@ from swarmledger.ledger.shared_files import FileId
 from swarmledger.peer.published_models import publish_model
 from swarmledger.peer.view import get_peer_state
 from swarmledger.protocol.changes import has_voting_majority
+from swarmledger.protocol.reports import Status
 from swarmledger.replica.entry_builder import EntryBuilder
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_model_copies import replace_disk, wait_until_voting
@@ -168,7 +170,12 @@ def test_only_a_new_disk_waits_for_a_published_model_that_it_has_no_space_for(is
     assert_scenario_passes(run_scenario, 3)
 
 
-def test_joiner_without_space_for_older_models_does_not_hold_rounds_until_their_deadline(monkeypatch):
+@pytest.mark.parametrize("protocol_version", [7, 8])
+def test_joiner_without_space_for_older_models_does_not_hold_rounds_until_their_deadline(monkeypatch, protocol_version):
+    if protocol_version == 7:
+        monkeypatch.setattr(Backfill, "lacks_space", False)
+        monkeypatch.setattr("swarmledger.replica.replica.Status", functools.partial(Status, protocol_versions=(7, 7)))
+
     async def run_scenario(study):
         monkeypatch.setattr(Trainer, "_draw_training_seconds", lambda trainer: 0.1)
         study.is_healed, joiner = True, study.sites[1]

@@ -1,6 +1,7 @@
 """A member that is online, but hashes wrongly, leads idly or exchanges no chunks, holds no round."""
 
 import asyncio
+import contextlib
 import math
 
 import pytest
@@ -373,3 +374,19 @@ def test_source_that_loads_its_chunks_slowly_has_no_degraded_links():
         await wait_for_full_round(study)
 
     assert_scenario_passes(run_scenario, 5, **EARLY_SETTINGS)
+
+
+def test_owners_that_find_three_sources_withholding_stay_in_the_rounds():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        with contextlib.ExitStack() as stack:
+            for site in study.sites[4:]:
+                stack.enter_context(inject_stalling_fault("withholding", site))
+            for site in study.sites[2:]:
+                site.peer.data.health.handle_commit = lambda *arguments: None
+            for _ in range(4):
+                await wait_for_more_rounds(study, 1, 200)
+                assert dict(get_latest_entry(study).excluded).keys() == {4, 5, 6}
+            assert set(study.sites[0].peer.create_status().non_serving_members) == {4, 5, 6}
+
+    assert_scenario_passes(run_scenario, 7, **EARLY_SETTINGS)

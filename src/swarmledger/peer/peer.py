@@ -398,6 +398,7 @@ class Peer:
         if quorum.is_current and self.replica.is_participant(self.key) and self.history.is_complete:
             self.backfill.start_downloads(detector.heartbeat_seconds)
         self.replica.lacks_backfill_space = self.backfill.lacks_space
+        self.replica.withholding_members = self.data.health.list_withholding_members()
 
     def find_unmet_requirement(self) -> str | None:
         """Return why this site takes no update from its trainer in the open round, or None if it does."""

@@ -10,16 +10,29 @@ from collections.abc import Iterable, Mapping
 _MIN_PAIR_COUNT = 2
 
 
-def find_degraded_members(reports: Mapping[int, Iterable[int]]) -> set[int]:
-    """`reports` has the sources that each receiver gets no chunks from. All members are indices."""
-    pairs = _list_pairs(reports)
+def find_degraded_members(
+    reports: Mapping[int, Iterable[int]], withholding_reports: Mapping[int, Iterable[int]] = {}
+) -> set[int]:
+    """`reports` has the sources that each receiver gets no chunks from. All members are indices.
+
+    Those in `withholding_reports` have passed the receiver's probes, so such a pair counts only against its source.
+    Protocol 7 does not report them, so a tie also goes against the member that most receivers report.
+    """
+    source_counts = collections.Counter(source for sources in reports.values() for source in sources)
+    suspects: dict[tuple[int, int], set[int]] = {}
+    for index, sources in reports.items():
+        withholding_sources = set(withholding_reports.get(index, ()))
+        for source in sources:
+            ends = {source} if source in withholding_sources else {index, source}
+            suspects.setdefault((min(index, source), max(index, source)), set()).update(ends)
     indices = set()
-    while pairs:
-        ((index, count),) = collections.Counter(index for pair in sorted(pairs) for index in pair).most_common(1)
-        if count < _MIN_PAIR_COUNT:
+    while suspects:
+        counts = collections.Counter(index for pair in sorted(suspects) for index in sorted(suspects[pair]))
+        index = max(counts, key=lambda index: (counts[index], source_counts[index]))
+        if counts[index] < _MIN_PAIR_COUNT:
             break
         indices.add(index)
-        pairs = {pair for pair in pairs if index not in pair}
+        suspects = {pair: ends for pair, ends in suspects.items() if index not in pair}
     return indices
 
 

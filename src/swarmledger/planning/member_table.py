@@ -59,7 +59,8 @@ class MemberTable:
         """The members that exchange no chunks. Of the other sets, only `storing` has them."""
         self.refuses_narrow_updates = False
         """If set, a site with a narrow update counts as submitting until it has replaced that."""
-        self._serving_reports: dict[int, tuple[int, ...]] = {}
+        self._serving_reports: dict[int, tuple[tuple[int, ...], tuple[int, ...]]] = {}
+        """By member index, the `non_serving_members` and `withholding_members` of its status."""
         self._loss_reports: dict[Key, tuple[bytes, ...]] = {}
         self._state = state
         self._detector = detector
@@ -132,9 +133,13 @@ class MemberTable:
         for key in filter(members.indices.__contains__, changed_keys):
             self._serving_reports.pop(members.indices[key], None)
             if (seen := self._detector.online.get(key)) and seen.status.non_serving_members:
-                self._serving_reports[members.indices[key]] = seen.status.non_serving_members
+                self._serving_reports[members.indices[key]] = (
+                    seen.status.non_serving_members,
+                    seen.status.withholding_members,
+                )
         if self._serving_reports != previous_reports:
-            indices = find_degraded_members(self._serving_reports)
+            reports = self._serving_reports.items()
+            indices = find_degraded_members({i: item[0] for i, item in reports}, {i: item[1] for i, item in reports})
             self.degraded = {members.keys[index] for index in indices if index < len(members)}
         return self.degraded ^ previous_keys
 

@@ -179,6 +179,8 @@ class Status(DataStatus, frozen=True, kw_only=True):
     max_format_version: int = BASE_FORMAT_VERSION
     unused_attestation: tuple[bytes, ...] | None = None
     """Keeps the position of a field of protocol 7."""
+    withholding_members: tuple[int, ...] = ()
+    """Those of `non_serving_members` that pass the sender's probes. Protocol 7 does not report this."""
 
     @property
     def is_coordinator(self) -> bool:

@@ -32,6 +32,7 @@ from swarmledger.protocol.progress_marks import ProgressMarks
 from swarmledger.protocol.reports import ModelId
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
+from swarmledger.replica.backfill_monitor import BackfillMonitor
 from swarmledger.replica.command_queue import CommandQueue
 from swarmledger.replica.handover_delay import HandoverDelay
 from swarmledger.replica.late_admissions import LateAdmissions
@@ -52,6 +53,7 @@ class EntryBuilder:
         commands: CommandQueue,
         environment: Environment,
         suspended_leaders: Container[Key],
+        backfills: BackfillMonitor,
         now: float,
     ) -> None:
         self.planner = planner
@@ -69,6 +71,8 @@ class EntryBuilder:
         self._detector = table.detector
         self._environment = environment
         self._suspended_leaders = suspended_leaders
+        self._backfills = backfills
+        backfills.restart_timers(now)
         self._started_at = now
         self._unseen_keys = list(history.state.members.keys)
         self._reachability = ReachabilityMonitor(self._detector, environment.has_route)
@@ -295,7 +299,7 @@ class EntryBuilder:
         is_counted_anyway = plan.updates or plan.commits_base_model
         if not is_counted_anyway and self._late_admissions.should_defer(changes, now, is_stalled=bool(plan.stall)):
             changes = select_model_changes(self._history, pending, online, allows_membership=False)
-        if plan.updates and now < deadline and self._handover_delay.should_wait(changes, pending, now):
+        if plan.updates and now < deadline and self._should_await_backfill(changes, model, now):
             self._is_storing_model = True
             self.required_model, self._handover_started_at = model, self._handover_started_at or now
             return None
@@ -312,6 +316,14 @@ class EntryBuilder:
                 return None
             changes = select_model_changes(self._history, pending, online, allows_membership=False)
         return self._create_entry(model, changes, now, is_revert=revert is not None)
+
+    def _should_await_backfill(self, changes: ChangeSet, model: ModelId, now: float) -> bool:
+        pending = self._environment.get_pending()
+        if changes.unprepared_keys:
+            online = self._backfills.mark_full_sites(self._history.state.round, now)
+            if online != self._detector.online:
+                changes = select_changes(self._history, pending, online, model_hash=model.model_hash)
+        return self._handover_delay.should_wait(changes, pending, now)
 
     def _record_handover_progress(self, next_members: MemberSet, holders: Container[Key], now: float) -> float:
         """Return when the next members' downloads last progressed. They also bound every round after the change."""

@@ -77,6 +77,7 @@ from swarmledger.replica.actions import (
     ValidateValue,
     Write,
 )
+from swarmledger.replica.backfill_monitor import BackfillMonitor
 from swarmledger.replica.command_queue import CommandQueue
 from swarmledger.replica.election import Election
 from swarmledger.replica.entry_builder import EntryBuilder
@@ -123,7 +124,9 @@ class Replica:
         self.commands = CommandQueue(history, self.detector)
         self.requested_copy_number = 0
         """The last copy of this site's batch that a leader has reported as missing."""
+        self._backfills = BackfillMonitor(self.detector)
         self.lacks_backfill_space = False
+        self.withholding_members: tuple[int, ...] = ()
         self.log_confirmed_at = -math.inf
         """When a leader's phase 1 last showed that this peer has every committed command."""
         self.clock = RoundClock(history, table, now)
@@ -316,6 +319,7 @@ class Replica:
             software_version=SOFTWARE_VERSION,
             max_format_version=LEDGER_FORMAT_VERSION,
             is_history_complete=self.history.is_complete,
+            withholding_members=self.withholding_members,
             **asdict(data_status),
         )
         # Between two heartbeats, only this peer's own planner reads its progress.
@@ -465,7 +469,14 @@ class Replica:
         self.clock.copy_extension()
         planner.adopt_extension(self.clock.awaited_keys, self.clock.extended_at)
         builder = EntryBuilder(
-            history, self.table, planner, self.commands, environment, self.election.overdue.list_suspensions(), now
+            history,
+            self.table,
+            planner,
+            self.commands,
+            environment,
+            self.election.overdue.list_suspensions(),
+            self._backfills,
+            now,
         )
         return Leader(
             prepare, history, self.detector, builder, self.is_participant, self._actions, self.voter.authorize_proposal

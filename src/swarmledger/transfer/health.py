@@ -110,12 +110,17 @@ class LinkHealth:
             for key, item in self._suspicions.items()
             if item.is_degraded and (not is_unserved or item.unserved_round < state.round)
         ]
+        indices = [state.members.indices[key] for key in keys if key in state.members]
+        return tuple(dict.fromkeys([*indices, *self.list_withholding_members()]))
+
+    def list_withholding_members(self) -> tuple[int, ...]:
+        state, indices = self._history.state, []
         for key, withholding in self._withholdings.items():
             link = self._links.by_key.get(key)
             is_active = state.round < withholding.end_round and self._context.get_time() < withholding.ends_at
-            if is_active and (link is None or link.process_id == withholding.process_id):
-                keys.append(key)
-        return tuple(state.members.indices[key] for key in dict.fromkeys(keys) if key in state.members)
+            if is_active and key in state.members and (link is None or link.process_id == withholding.process_id):
+                indices.append(state.members.indices[key])
+        return tuple(indices)
 
     def handle_commit(self, entry: Entry, planned_keys: Container[Key]) -> None:
         """Find the withholding sources. Call after the history has taken `entry`.
