@@ -2,12 +2,13 @@
 
 import contextlib
 import shutil
+import sys
 
 import pytest
 import safetensors.numpy
 
 from harness import HarnessError
-from swarmledger.client.http import ApiConnection
+from swarmledger.client.http import ApiConnection, HttpStatusError
 from swarmledger.consortium import budget
 from tests.cli.conftest import cli  # noqa: F401
 from tests.cli.test_withdrawal import merge_updates
@@ -44,7 +45,6 @@ def delete_study(consortium, peers):
         wait_until(lambda peer=peer: not any((peer.data_path / "models").glob("*")), "the deletion of the models")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study's endpoint reads its tokens once")
 def test_study_accepts_its_token_after_its_volume_appears_late(create_consortium, tmp_path):
     consortium = create_consortium(3)
     study, peer = create_replicated_study(consortium), consortium[0]
@@ -60,7 +60,6 @@ def test_study_accepts_its_token_after_its_volume_appears_late(create_consortium
     assert is_token_accepted(study[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study's endpoint reads its tokens once")
 def test_study_accepts_its_token_after_the_restore_of_an_earlier_proposal(create_consortium, tmp_path):
     consortium = create_consortium(3)
     proposal_id, peer = consortium.propose_study("tumor", max_rounds=3), consortium[0]
@@ -75,6 +74,24 @@ def test_study_accepts_its_token_after_the_restore_of_an_earlier_proposal(create
     peer.start()
     wait_for_study_state(consortium, peer, "ready")
     assert is_token_accepted(study[0])
+
+
+def test_suspended_study_accepts_the_token_of_its_replaced_directory(create_consortium):
+    consortium = create_consortium(1)
+    study, peer = consortium.create_study("tumor", max_rounds=1, **SETTINGS), consortium[0]
+    merge_updates(study, study.peers)
+    peer.stop()
+    constants = "study_runner.IDLE_SECONDS = 3; listener._TOKEN_POLL_SECONDS = 0.5"
+    script = f"from swarmledger.api import listener, study_runner; {constants}; import swarmledger.__main__"
+    peer.command = sys.executable, "-c", script
+    peer.start()
+    wait_until((study[0].path / "suspended.json").exists, "the suspension")
+    host, port = (connection := ApiConnection.from_site(study[0].path)).host, connection.port
+    previous_connection = ApiConnection(host, port, (study[0].path / "api.token").read_text().strip())
+    (study[0].path / "api.token").write_text("a" * 64)
+    study[0].wait_for_state("finished")
+    with pytest.raises(HttpStatusError, match="wrong or revoked"):
+        previous_connection.request_json("GET", "/v1/status")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy's endpoint opens first, with the same token")

@@ -29,23 +29,32 @@ from swarmledger.site.directory import Site
 from swarmledger.site.permissions import SUSPENSION_CAUSE
 from swarmledger.transport.sockets import bind_setting
 
+logger = logging.getLogger(__name__)
+
 # Two tables of 32 metrics with percent-encoded names fit in the request line.
 _MAX_LINE_BYTES = 64 * 1024
 _SHUTDOWN_TIMEOUT_SECONDS = 0.1
 _REVOCATION_POLL_SECONDS = 2.0
+_TOKEN_POLL_SECONDS = 30.0
 
 
 class StudyEndpoint:
     """Receives the requests with one study's tokens, also while its peer does not run."""
 
-    def __init__(self, site: Site, wait_for_peer: Callable[[web.BaseRequest], Awaitable[None]] | None) -> None:
+    def __init__(
+        self,
+        site: Site,
+        wait_for_peer: Callable[[web.BaseRequest], Awaitable[None]] | None,
+        reload_tokens: Callable[[list["StudyEndpoint"]], Awaitable[None]],
+    ) -> None:
         """`wait_for_peer` precedes each request, and raises a RequestError that says why the peer does not run."""
-        self.api_token, self.read_token = site.read_api_token(), site.read_read_token()
+        self.site = site
+        self.api_token = self.read_token = ""
         self.link_token: str | None = None
         """For a consortium's study, the token with which the site's dashboard links to it."""
         self.model_bytes = 0
         self._study_name = site.path.name if site.config.is_consortium_study else ""
-        self._wait_for_peer = wait_for_peer
+        self._wait_for_peer, self._reload_tokens = wait_for_peer, reload_tokens
         self._server: web.Server | None = None
         self._requests: dict[asyncio.Task[object], web.BaseRequest] = {}
 
@@ -56,6 +65,7 @@ class StudyEndpoint:
     @contextlib.asynccontextmanager
     async def serve_application(self, application: web.Application, model_bytes: int) -> AsyncIterator[None]:
         """No request uses `application` after the block."""
+        await self._reload_tokens([self])
         runner = web.AppRunner(application)
         await runner.setup()
         self._server, self.model_bytes = runner.server, model_bytes
@@ -107,22 +117,51 @@ class ApiListener:
     def open_endpoint(
         self, site: Site, wait_for_peer: Callable[[web.BaseRequest], Awaitable[None]] | None = None
     ) -> Iterator[StudyEndpoint]:
-        endpoint = StudyEndpoint(site, wait_for_peer)
-        roles = {endpoint.read_token: Role.READER, endpoint.api_token: Role.OPERATOR}
-        if site.config.is_consortium_study:
-            endpoint.link_token = _derive_link_token(self._endpoints[None], endpoint)
-            roles[endpoint.link_token] = Role.READER
-        permissions = {hashlib.sha256(token.encode()).digest(): (endpoint, role) for token, role in roles.items()}
-        if permissions.keys() & self._permissions.keys():
-            raise SwarmLedgerError(f"{site.path} has a token of another study; write new random text into that file")
-        self._permissions |= permissions
+        endpoint = StudyEndpoint(site, wait_for_peer, self._reload_tokens)
+        self._set_tokens(endpoint, site.read_api_token(), site.read_read_token())
         self._endpoints[study_name := tokens.get_study_name(site)] = endpoint
         try:
             yield endpoint
         finally:
             del self._endpoints[study_name]
-            for digest in permissions:
-                del self._permissions[digest]
+            self._remove_permissions(endpoint)
+
+    def _set_tokens(self, endpoint: StudyEndpoint, api_token: str, read_token: str) -> None:
+        roles, link_token = {read_token: Role.READER, api_token: Role.OPERATOR}, None
+        if endpoint.site.config.is_consortium_study:
+            link_token = _derive_link_token(self._endpoints[None], read_token)
+            roles[link_token] = Role.READER
+        permissions = {_hash_token(token): (endpoint, role) for token, role in roles.items()}
+        if any(self._permissions.get(digest, (endpoint,))[0] is not endpoint for digest in permissions):
+            raise SwarmLedgerError(
+                f"{endpoint.site.path} has a token of another study; write new random text into that file"
+            )
+        self._remove_permissions(endpoint)
+        endpoint.api_token, endpoint.read_token, endpoint.link_token = api_token, read_token, link_token
+        self._permissions |= permissions
+
+    def _remove_permissions(self, endpoint: StudyEndpoint) -> None:
+        for token in filter(None, (endpoint.api_token, endpoint.read_token, endpoint.link_token)):
+            self._permissions.pop(_hash_token(token), None)
+
+    async def _reload_tokens(self, endpoints: list[StudyEndpoint]) -> None:
+        """A study's directory changes while the site runs: a volume is mounted, or another proposal is founded."""
+        endpoints = [endpoint for endpoint in endpoints if endpoint.site.config.is_consortium_study]
+        previous_tokens = {endpoint: (endpoint.api_token, endpoint.read_token) for endpoint in endpoints}
+        for endpoint, current_tokens in (await asyncio.to_thread(_read_tokens, endpoints) if endpoints else {}).items():
+            # During the read, the endpoint may have closed, or another call may have set newer tokens.
+            is_outdated = current_tokens != previous_tokens[endpoint] == (endpoint.api_token, endpoint.read_token)
+            if is_outdated and endpoint in self._endpoints.values():
+                try:
+                    self._set_tokens(endpoint, *current_tokens)
+                except SwarmLedgerError as error:
+                    logger.warning("%s", error)
+
+    async def _poll_tokens(self) -> None:
+        """A running study restarts in its new directory, but a suspended one waits for a request with a known token."""
+        while True:
+            await asyncio.sleep(_TOKEN_POLL_SECONDS)
+            await self._reload_tokens(list(self._endpoints.values()))
 
     @contextlib.asynccontextmanager
     async def listen(self) -> AsyncIterator[None]:
@@ -136,6 +175,7 @@ class ApiListener:
         create_protocol = functools.partial(self._create_protocol, manager)
         try:
             async with contextlib.AsyncExitStack() as servers:
+                servers.callback(asyncio.create_task(self._poll_tokens()).cancel)
                 for listener in bind_setting("api_listen", self._site.config.api_listen):
                     if self._certificate is None:
                         server = await asyncio.get_running_loop().create_server(create_protocol, sock=listener)
@@ -202,9 +242,22 @@ class ApiListener:
         return record, record is not None and tokens.is_suspended(self._site.path, record)
 
 
-def _derive_link_token(root: StudyEndpoint, study: StudyEndpoint) -> str:
+def _hash_token(token: str) -> bytes:
+    return hashlib.sha256(token.encode()).digest()
+
+
+def _read_tokens(endpoints: list[StudyEndpoint]) -> dict[StudyEndpoint, tuple[str, str]]:
+    """Omit a directory that is absent or incomplete."""
+    results = {}
+    for endpoint in endpoints:
+        with contextlib.suppress(SwarmLedgerError, OSError):
+            results[endpoint] = endpoint.site.read_api_token(), endpoint.site.read_read_token()
+    return results
+
+
+def _derive_link_token(root: StudyEndpoint, study_read_token: str) -> str:
     """Either token of `root` obtains the result, so a change of either invalidates it. It reveals none of the three."""
-    return hmac.new(f"{root.api_token}\n{root.read_token}".encode(), study.read_token.encode(), "sha256").hexdigest()
+    return hmac.new(f"{root.api_token}\n{root.read_token}".encode(), study_read_token.encode(), "sha256").hexdigest()
 
 
 async def _abort_after_revocation(request: web.BaseRequest, record_path: Path) -> None:
