@@ -97,7 +97,7 @@ def test_port_and_file_limit_shortages_are_named_together(create_cluster):
 def test_memory_and_disk_shortages_are_named(create_cluster, monkeypatch):
     cluster = create_cluster(2, start=False)
     monkeypatch.setattr(resources, "PEER_MEMORY_BYTES", 10**15)
-    monkeypatch.setattr(resources, "estimate_peak_bytes", lambda *_: 10**18)
+    monkeypatch.setattr(resources, "estimate_peak_bytes", lambda *_, **__: 10**18)
     with pytest.raises(SwarmLedgerError, match=r"memory: 2000000\.0 GB needed.*; disk: "):
         resources.check_resources(find_sites(cluster.directory, None))
 
@@ -129,7 +129,11 @@ def test_demanded_disk_space_covers_the_peak(create_cluster, compression):
     layout, samples = create_layout(genesis), []
     cluster.start_trainers()
     wait_until(lambda: samples.append(measure_used_bytes(cluster[0])) or cluster.get_committed_round() >= 6)
-    assert 2 * layout.file_size < max(samples) <= resources.estimate_peak_bytes(layout, genesis.settings, 2)
+    assert (
+        2 * layout.file_size
+        < max(samples)
+        <= resources.estimate_peak_bytes(layout, genesis.settings, 2, has_equal_links=True)
+    )
 
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])

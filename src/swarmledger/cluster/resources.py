@@ -30,7 +30,7 @@ def check_resources(sites: Sequence[Site]) -> None:
     file_count = 256 + 2 * min(len(genesis.founders), 128)
     shortages = [
         *_check_memory(len(sites), layout.file_size),
-        *_check_disk(sites, estimate_peak_bytes(layout, genesis.settings, len(genesis.founders))),
+        *_check_disk(sites, estimate_peak_bytes(layout, genesis.settings, len(genesis.founders), has_equal_links=True)),
         *_check_ports(sites),
         *_raise_limit(resource.RLIMIT_NOFILE, file_count, "open files per process (ulimit -n)"),
         *_raise_limit(resource.RLIMIT_NPROC, len(sites) * _THREADS_PER_PEER, "threads (ulimit -u)"),

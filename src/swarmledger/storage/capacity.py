@@ -25,24 +25,32 @@ _DATABASE_BYTES = 2 * tuning.MIB
 _MASKED_SUM_COPY_COUNT = 3
 
 
-def estimate_peak_bytes(layout: ModelLayout, settings: StudySettings, member_count: int) -> int:
-    """Return the peak size of a data directory that retains one model, if all members own equal shares."""
+def estimate_peak_bytes(
+    layout: ModelLayout, settings: StudySettings, member_count: int, *, has_equal_links: bool = False
+) -> int:
+    """Return the peak size of a data directory that retains one model, if every member can own chunks.
+
+    With unequal links, as few as `MIN_FAST_LINK_FRACTION` of a group own all of them. See `planning/owners.py`.
+    """
     # The size of a lossless update depends on its values.
     is_lossless = settings.update_encoding == "lossless"
     update_bytes = layout.data_size if is_lossless else estimate_update_size(layout, settings.update_encoding)
-    owned_bytes = update_bytes // min(member_count, settings.effective_group_size)
+    group_size = min(member_count, settings.effective_group_size)
+    owner_count = group_size if has_equal_links else int(tuning.MIN_FAST_LINK_FRACTION * group_size) + 1
+    owned_bytes = update_bytes // owner_count
+    input_bytes = (group_size - 1) * update_bytes // owner_count
     difference_bytes = compute_difference_capacity(layout, settings.merged_encoding)
     keeps_all_chunks = settings.merged_encoding != "lossless" and not difference_bytes
     merged_bytes = estimate_update_size(layout, settings.merged_encoding) if keeps_all_chunks else owned_bytes
     # The size and the memory budget of each scratch in `round/workspace.py`. The excess goes to a temporary file.
     memory_bytes = get_max_memory_bytes(layout)
-    scratches = [(update_bytes, memory_bytes), (update_bytes - owned_bytes, memory_bytes)]
+    scratches = [(update_bytes, memory_bytes), (input_bytes, memory_bytes)]
     scratches += tuning.KEPT_DIFFERENCE_COUNT * [(merged_bytes, min(layout.data_size, memory_bytes) // 8)]
     sum_bytes = 0
     if settings.secure_aggregation:
         scratches[0] = (layout.data_size, memory_bytes)
         scratches.append((2 * update_bytes, 5 * memory_bytes))
-        sum_bytes = min(member_count, _MASKED_SUM_COPY_COUNT) * owned_bytes
+        sum_bytes = min(owner_count, _MASKED_SUM_COPY_COUNT) * owned_bytes
     scratch_bytes = sum(max(0, byte_count - budget_bytes) for byte_count, budget_bytes in scratches)
     model_bytes = _PEAK_MODEL_COUNT * layout.file_size + tuning.KEPT_DIFFERENCE_COUNT * difference_bytes
     return model_bytes + scratch_bytes + sum_bytes + RESERVE_BYTES + _DATABASE_BYTES + tuning.FREE_SPACE_MARGIN_BYTES
