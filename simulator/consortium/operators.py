@@ -21,7 +21,7 @@ from swarmledger.consortium.extensions import Invitee
 from swarmledger.consortium.founding import parse_draft
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.study_records import StudyProposal
-from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, hash_value
 from swarmledger.ledger.genesis import StudyOrigin
 from swarmledger.ledger.governance import AddMember, MembershipChange, RemoveMember, ReplaceMember
 from swarmledger.ledger.members import INCARNATION_SIZE
@@ -63,6 +63,7 @@ class Operators:
         self.members = founders
         self.trusting = [machine for machine in ledgers.machines if generator.random() < 0.5]
         self.plans: list[StudyPlan] = []
+        self.study_format_version = LEDGER_FORMAT_VERSION
         self._ledgers, self._directory, self._generator = ledgers, directory, generator
 
     def list_invited(self, plan: StudyPlan) -> list[Machine]:
@@ -224,7 +225,9 @@ class Operators:
         drafts = []
         for name in plan.names:
             settings = parse_settings(plan.settings | {"name": name})
-            genesis = create_genesis(settings, invited, model.layout, model.compute_digest())
+            genesis = create_genesis(
+                settings, invited, model.layout, model.compute_digest(), None, self.study_format_version
+            )
             origin = StudyOrigin(state.study_id, self._generator.randbytes(32))
             content = encode_genesis(replace(genesis, created_at_milliseconds=0, origin=origin))
             drafts.append(parse_draft(content, state.study_id))

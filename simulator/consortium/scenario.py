@@ -26,6 +26,9 @@ from simulator.schedule import create_scripted_schedule
 from simulator.simulation import Result, configure_logging
 from swarmledger.api import study_runner
 from swarmledger.api.supervisor import StudySupervisor
+from swarmledger.consortium.consent import get_catalog
+from swarmledger.ledger.commands.studies import iterate_studies
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.settings import parse_settings
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.peer.view import get_peer_state
@@ -42,6 +45,8 @@ _TRAINING_CODES = "score_dropped", "divergent_update"
 
 
 class ConsortiumScenario:
+    consortium_format_version = study_format_version = LEDGER_FORMAT_VERSION
+
     def __init__(self, loop: VirtualLoop, directory: Path, seed: int) -> None:
         self.loop, self.directory = loop, directory
         self.generator = generator = random.Random(f"{seed}/consortium")
@@ -63,7 +68,8 @@ class ConsortiumScenario:
         self.backups: dict[Machine, list[Backup]] = {machine: [] for machine in machines}
         settings = parse_settings({"name": CONSORTIUM_NAME, "round_interval_seconds": 2.0})
         genesis = create_consortium_genesis(settings, [machine.member for machine in self.operators.members])
-        self.genesis = replace(genesis, created_at_milliseconds=0)
+        self.genesis = replace(genesis, created_at_milliseconds=0, format_version=self.consortium_format_version)
+        self.operators.study_format_version = self.study_format_version
         patch_site_files(loop, machines, seed)
         study_runner.IDLE_SECONDS = _SUSPENSION_SECONDS
 
@@ -114,8 +120,9 @@ class ConsortiumScenario:
             for plan in operators.plans
             for machine in victims
             if machine not in operators.list_invited(plan)
-            # The sites that a study has removed still count as voters of its invitations, and refuse them.
-            if 2 * len(operators.list_participants(plan)) > len(operators.list_invited(plan))
+            # Before format 6, the sites that a study has removed still count as voters of its invitations.
+            if self.genesis.rules.records_study_endings
+            or 2 * len(operators.list_participants(plan)) > len(operators.list_invited(plan))
         ]
         if invitations and "change" not in kinds:
             requests.append(operators.invite_member(*generator.choice(invitations)))
@@ -205,6 +212,17 @@ class ConsortiumScenario:
                 return f"{name} has the members {[member.name for member in ledger.checker.state.members]}"
             elif names := [machine.name for machine in machines if not ledger.is_current(machine)]:
                 return f"{name} is not current at {names}"
+        return self._find_unrecorded_exclusion() if self.genesis.rules.records_study_endings else None
+
+    def _find_unrecorded_exclusion(self) -> str | None:
+        """The consortium lists exactly the consenting keys of the sites that a study's operators have removed."""
+        for machine in self.operators.members:
+            for proposal, _, study in iterate_studies(
+                get_catalog(machine.supervisor.root) if machine.supervisor else ()
+            ):
+                keys = self.ledgers.excluded_keys[study.name].intersection(item.key for item in proposal.consents)
+                if set(study.excluded_keys) != keys:
+                    return f"{machine.name} has {len(study.excluded_keys)} exclusions of {study.name}, not {len(keys)}"
         return None
 
     async def _wait_for_recovery(self) -> None:

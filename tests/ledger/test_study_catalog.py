@@ -12,14 +12,19 @@ from swarmledger.ledger.commands.study_records import (
     DeclineStudies,
     FoundStudies,
     ProposeStudies,
+    RecordExclusions,
     RecordFinish,
+    RenewConsent,
+    SetAbandonmentApproval,
     SetDeletionApproval,
     SetExtensionApproval,
 )
 from swarmledger.ledger.encoding import LedgerError, encode_value, hash_value
 from swarmledger.ledger.governance import Proposal, ReplaceMember
 from swarmledger.ledger.members import Member, MemberSet
+from tests.ledger.builders import Study
 
+STUDY_ID = bytes(32)
 SITES = [Member(f"site-{index}", bytes([index]) * 32, f"host:{index + 1}", bytes(16)) for index in range(7)]
 
 
@@ -100,6 +105,65 @@ def test_random_commands_and_member_changes_keep_the_invariants():
         deleted_count += count_deletions(catalog)
         extended_count += sum(len(proposal.invited_keys) in (4, 6) for proposal in catalog)
     assert founded_count > 30 and deleted_count > 0 and extended_count > 0
+
+
+def found_study(members):
+    operation = ProposeStudies(("a",), (bytes(32),), members.keys[:4], 1, (bytes(16),))
+    catalog = studies.apply_study_operation((), members, SITES[0], operation)
+    for site in SITES[1:4]:
+        approval = ApproveStudies(catalog[0].proposal_id, (bytes(16),))
+        catalog = studies.apply_study_operation(catalog, members, site, approval)
+    founding = FoundStudies(catalog[0].proposal_id, hash_value(catalog[0].consents), (STUDY_ID,))
+    return studies.apply_study_operation(catalog, members, SITES[0], founding)
+
+
+def test_random_exclusions_and_abandonments_keep_the_invariants():
+    abandoned_count = invited_count = 0
+    for seed in range(300):
+        generator, catalog = random.Random(seed), found_study(members := MemberSet(SITES[:5], 64))
+        for _ in range(40):
+            (previous,), signer = catalog, generator.choice(list(members))
+            keys = tuple(site.key for site in generator.sample(SITES, generator.randint(0, 2)))
+            operation = generator.choice(
+                [
+                    RecordExclusions(STUDY_ID, (generator.randint(0, 5), generator.randint(0, 1)), keys),
+                    *2 * [SetAbandonmentApproval(STUDY_ID, generator.random() < 0.8)],
+                    SetExtensionApproval(previous.proposal_id, SITES[4].key, True),
+                    RenewConsent(previous.proposal_id, (generator.randbytes(16),)),
+                    *[None] * (generator.random() < 0.1 and len(members) > 1),
+                ]
+            )
+            if operation is None:
+                members = MemberSet([member for member in members if member is not signer], 64)
+                catalog = studies.follow_members(catalog, members, ())
+            else:
+                catalog = studies.apply_study_operation(catalog, members, signer, operation)
+            (proposal,), old, new = catalog, previous.studies[0], catalog[0].studies[0]
+            voter_keys = {key for key in members.keys if proposal.find_consent(key) and key not in new.excluded_keys}
+            assert {item.incarnations for item in proposal.consents} == {(bytes(16),)}
+            assert new.exclusion_position >= old.exclusion_position and (not old.is_abandoned or new == old)
+            assert new.exclusion_position > old.exclusion_position or set(new.excluded_keys) >= set(old.excluded_keys)
+            if new.is_abandoned > old.is_abandoned:
+                assert operation == SetAbandonmentApproval(STUDY_ID, True) and signer.key in voter_keys
+                assert set(new.final_keys) == voter_keys <= {*old.abandonment_keys, signer.key}
+            if proposal.invited_keys != previous.invited_keys:
+                assert isinstance(operation, SetExtensionApproval)
+                assert 2 * len(voter_keys.intersection(proposal.extensions[0].approver_keys)) > len(voter_keys)
+        state = CommandState(studies=catalog)
+        assert msgspec.msgpack.decode(encode_value(state), type=CommandState) == state
+        abandoned_count += new.is_abandoned
+        invited_count += len(proposal.invited_keys) > 4
+    assert abandoned_count > 30 and invited_count > 30
+
+
+@pytest.mark.parametrize(
+    "operation",
+    [RecordExclusions(STUDY_ID, (1, 0), ()), SetAbandonmentApproval(STUDY_ID, True), RenewConsent(STUDY_ID, ())],
+)
+def test_format_5_refuses_the_commands_of_format_6(operation):
+    Study().commit_operation([0], operation)
+    with pytest.raises(LedgerError, match="has no command"):
+        Study(format_version=5).commit_operation([0], operation)
 
 
 def test_replacement_inherits_the_invitation_but_no_consent():

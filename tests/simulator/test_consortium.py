@@ -2,11 +2,15 @@
 
 import pytest
 
+from simulator.consortium.scenario import ConsortiumScenario
 from simulator.runner import run_seeds
 from swarmledger.consortium import drafts, membership
 from swarmledger.site import studies
 
 pytestmark = pytest.mark.slow
+
+MIXED_SEED = 4
+"""A study removes a site in it."""
 
 
 def find_first_invariant(seeds):
@@ -19,6 +23,15 @@ def test_schedules_pass_and_are_reproducible():
     assert results[2].checksum == results[3].checksum
     for counter in ("faults between two writes", "recorded incarnations", "proposals of studies"):
         assert sum(result.counters[counter] for result in results) > 0, counter
+
+
+@pytest.mark.parametrize(("consortium_version", "study_version"), [(5, 5), (5, 6), (6, 5)])
+def test_schedule_passes_with_each_mix_of_formats(monkeypatch, consortium_version, study_version):
+    monkeypatch.setattr(ConsortiumScenario, "consortium_format_version", consortium_version)
+    monkeypatch.setattr(ConsortiumScenario, "study_format_version", study_version)
+    (result,) = run_seeds([MIXED_SEED], is_consortium=True)
+    assert result.invariant is None, result.message
+    assert result.counters["removals from studies"]
 
 
 def test_recreated_directory_that_inherits_its_incarnation_is_found(monkeypatch):

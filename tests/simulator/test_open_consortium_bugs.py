@@ -12,9 +12,10 @@ from swarmledger.api.warnings.erasure import check_erasure
 from swarmledger.consortium.budget import Reservation, StudyUsage
 from swarmledger.consortium.extensions import Invitee
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.governance import RemoveMember, SetLifecycle, SetSettings
+from swarmledger.ledger.governance import SetLifecycle, SetSettings
 from swarmledger.peer.approvals import propose_change
 from swarmledger.peer.statistics import submit_statistics
+from swarmledger.peer.view import get_peer_state
 from tests.simulator import test_consortium_members
 from tests.simulator.test_consortium_members import (
     NAME,
@@ -95,7 +96,6 @@ def test_new_address_reaches_a_study_whose_other_members_are_outbound_only(run_s
     run_script(run_steps)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a consent keeps the incarnation of its approval")
 def test_study_commits_after_its_approvers_were_restored_in_turn_before_the_founding(run_script):
     async def run_steps(scenario):
         *approvers, last_site = members = scenario.operators.members[:3]
@@ -131,7 +131,6 @@ def test_secure_sweep_merges_after_a_founder_has_left_before_its_first_sum(run_s
     run_script(run_steps)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the consortium's ledger lacks a study's own removals")
 def test_remaining_members_invite_a_site_after_half_of_the_study_has_left(run_script):
     async def run_steps(scenario):
         operators, invitee = scenario.operators, scenario.spares[0]
@@ -152,7 +151,6 @@ def test_remaining_members_invite_a_site_after_half_of_the_study_has_left(run_sc
     run_script(run_steps)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the consortium's ledger lacks a study's own removals")
 def test_site_that_a_study_has_removed_does_not_recreate_its_directory(run_script):
     """The recreated directory has no model, so `verify` fails at that site."""
 
@@ -167,16 +165,16 @@ def test_site_that_a_study_has_removed_does_not_recreate_its_directory(run_scrip
     run_script(run_steps)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a study's own majority can end it")
 def test_study_that_has_lost_its_majority_can_be_retired(run_script):
     async def run_steps(scenario):
         member, lost_site = members = scenario.operators.members[:2]
         await start_subset_study(scenario, members)
         await replace_key(scenario, lost_site)
-        for change in (SetLifecycle("finish"), RemoveMember(member.member.name, member.member.key)):
-            await run_at_site(member, propose_change(get_peer(member), change))
+        await scenario._wait_until(lambda: get_peer_state(get_peer(member)) == "no_quorum", "the loss of the quorum")
+        assert await run_at_site(member, propose_change(get_peer(member), SetLifecycle("finish"))) is None
         await asyncio.sleep(60)
-        assert "no_quorum" not in [alert.code for alert in member.supervisor.find_study_warnings([NAME])]
+        assert member.supervisor.find_study_warnings([NAME]) == []
+        assert member.supervisor.runners[NAME].get_summary().state == "abandoned"
 
     run_script(run_steps)
 

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Any
 
-ENDED_STATES = frozenset({"finished", "leaving", "removed", "forked", "deleted"})
+ENDED_STATES = frozenset({"finished", "leaving", "removed", "forked", "deleted", "abandoned"})
 # In any other state, the peer's ledger may be outdated and name earlier code.
 CURRENT_STATES = ENDED_STATES | {"ready", "paused"}
 REVOCATION_REASON = "this site has revoked the code"

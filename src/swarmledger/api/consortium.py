@@ -6,7 +6,7 @@ import hashlib
 import secrets
 from collections.abc import Coroutine
 from pathlib import Path
-from typing import Annotated, Any, BinaryIO
+from typing import Annotated, Any, BinaryIO, NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -16,18 +16,20 @@ from swarmledger.api.handling import create_json_response, get_view, parse_query
 from swarmledger.api.server import RouteOverrides
 from swarmledger.api.supervisor import StudySupervisor
 from swarmledger.consortium import views
-from swarmledger.consortium.consent import get_catalog
+from swarmledger.consortium.consent import get_catalog, submit_operation
 from swarmledger.consortium.extensions import Invitee, list_invitees, list_pending_invitees
 from swarmledger.consortium.founding import Draft, parse_draft
+from swarmledger.consortium.study_endings import describe_abandonment
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import MAX_GENESIS_BYTES, SECRET_MODE, TEMPORARY_NAME_PATTERN
 from swarmledger.ledger.commands.studies import (
     MAX_SWEEP_STUDY_COUNT,
+    compute_abandonment_id,
     compute_deletion_id,
     find_proposal,
     iterate_studies,
 )
-from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
+from swarmledger.ledger.commands.study_records import SetAbandonmentApproval, StudyProposal, StudyRecord
 from swarmledger.ledger.members import normalize_name
 from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.peer import approvals
@@ -43,8 +45,13 @@ _BODY_IDLE_TIMEOUT_SECONDS = 60.0
 _BLOCK_BYTES = 4 * 1024 * 1024
 _FOUNDING_TIMEOUT_SECONDS = 10.0
 
-_Subject = StudyProposal | StudyRecord | Invitee | None
-"""Studies to create, a study to delete, a member to invite, or None for an ordinary proposal."""
+
+class _Abandonment(NamedTuple):
+    study: StudyRecord
+
+
+_Subject = StudyProposal | StudyRecord | Invitee | _Abandonment | None
+"""Studies to create, a study to delete, a member to invite, a study to end, or None for an ordinary proposal."""
 
 
 class _CreationQuery(msgspec.Struct, forbid_unknown_fields=True):
@@ -152,6 +159,10 @@ async def approve_proposal(request: web.Request) -> web.Response:
             return await _run_shielded(_decide_deletion(supervisor, study, is_approved=True))
         case Invitee() as invitee:
             return await _run_shielded(supervisor.decide_extension(invitee, is_approved=True))
+        case _Abandonment(study):
+            raise RequestError(
+                "invalid_proposal", f"to agree, run `swarmledger study finish SITE_DIR/studies/{study.name}`"
+            )
     return await governance.approve_proposal(request)
 
 
@@ -164,6 +175,8 @@ async def withdraw_approval(request: web.Request) -> web.Response:
             return await _run_shielded(_decide_deletion(supervisor, study, is_approved=False))
         case Invitee() as invitee:
             return await _run_shielded(supervisor.decide_extension(invitee, is_approved=False))
+        case _Abandonment(study):
+            return await _run_shielded(_withdraw_abandonment(supervisor, study))
     return await governance.withdraw_approval(request)
 
 
@@ -320,6 +333,10 @@ async def _find_subject(supervisor: StudySupervisor, id_prefix: str) -> _Subject
         subjects: dict[bytes, _Subject] = {item.proposal_id: item for item in get_catalog(root)}
         finished = (study for _, _, study in iterate_studies(get_catalog(root)) if study.final_keys)
         subjects |= {compute_deletion_id(study): study for study in finished}
+        requested = (
+            item for _, _, item in iterate_studies(get_catalog(root)) if item.abandonment_keys or item.is_abandoned
+        )
+        subjects |= {compute_abandonment_id(study): _Abandonment(study) for study in requested}
         subjects |= {invitee.proposal_id: invitee for invitee in list_invitees(root)}
         subjects |= dict.fromkeys((*root.pending.proposals, *root.pending.ended, *root.history.applied_proposal_rounds))
         return [subject for proposal_id, subject in subjects.items() if proposal_id.hex().startswith(prefix)]
@@ -356,11 +373,20 @@ async def _decline_creation(supervisor: StudySupervisor, proposal_id: bytes) -> 
     return {"proposal_id": proposal_id.hex(), "state": state, "is_creation": True}
 
 
+async def _withdraw_abandonment(supervisor: StudySupervisor, study: StudyRecord) -> dict[str, Any]:
+    await submit_operation(supervisor.root, SetAbandonmentApproval(study.study_id, is_approved=False))
+    if (study := _get_current_record(supervisor, study)).is_abandoned:
+        raise RequestError("invalid_proposal", f"the study {study.name!r} is already abandoned")
+    return describe_abandonment(study)
+
+
+def _get_current_record(supervisor: StudySupervisor, study: StudyRecord) -> StudyRecord:
+    return next(item for _, _, item in iterate_studies(get_catalog(supervisor.root)) if item.study_id == study.study_id)
+
+
 async def _decide_deletion(supervisor: StudySupervisor, study: StudyRecord, *, is_approved: bool) -> dict[str, Any]:
     await supervisor.consent.set_deletion_approval(study, is_approved=is_approved)
-    study = next(
-        item for _, _, item in iterate_studies(get_catalog(supervisor.root)) if item.study_id == study.study_id
-    )
+    study = _get_current_record(supervisor, study)
     if study.is_deleted and not is_approved:
         raise RequestError("invalid_proposal", f"the study {study.name!r} is already deleted")
     return {"proposal_id": compute_deletion_id(study).hex(), "state": views.get_deletion_state(study)}

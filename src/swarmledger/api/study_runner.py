@@ -49,9 +49,9 @@ from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol.model_copy_count import CopyId, decode_missing_rounds
 from swarmledger.protocol.requests import ResumeRequest
 from swarmledger.runtime.tasks import Signal
-from swarmledger.site.directory import DELETED_NAME, RESTORED_NAME, SECURE_NAME, SUSPENSION_NAME, Site
+from swarmledger.site.directory import ABANDONED_NAME, DELETED_NAME, RESTORED_NAME, SECURE_NAME, SUSPENSION_NAME, Site
 from swarmledger.site.model_file import ModelFile
-from swarmledger.site.studies import delete_models, record_final_decisions
+from swarmledger.site.studies import delete_models, mark_abandoned, record_final_decisions
 from swarmledger.storage.models import ModelFiles, create_layout, get_model_name
 
 logger = logging.getLogger(__name__)
@@ -99,7 +99,9 @@ class StudyRunner:
         self._is_suspended = self._summary.study_id is not None
         self._is_founded = site.genesis_path.exists()
         self._is_deleted = (site.path / DELETED_NAME).exists()
-        self.is_checked = not (self._is_deleted or self._is_suspended)
+        self.is_abandoned = (site.path / ABANDONED_NAME).exists()
+        """Such a study runs no peer, and its directory is only read."""
+        self.is_checked = self.is_abandoned or not (self._is_deleted or self._is_suspended)
         """False while the summary is from before this process's start."""
         self.scrub_seconds = 0.0
         """How long a running peer's scrub takes for the copies that the last one here has read."""
@@ -129,7 +131,11 @@ class StudyRunner:
 
     @property
     def is_suspended(self) -> bool:
-        return self._is_suspended and not self._is_deleted
+        return self._is_suspended and not self._has_ended
+
+    @property
+    def _has_ended(self) -> bool:
+        return self._is_deleted or self.is_abandoned
 
     async def stop(self) -> None:
         with self._stack:
@@ -153,6 +159,7 @@ class StudyRunner:
         """A former member resumes to learn of its readmission, and a member to fetch the scores that it missed."""
         if study.study_id.hex() == self._summary.study_id:
             self._is_deleted |= study.is_deleted
+            self.is_abandoned |= study.is_abandoned
             if self._summary.state == "removed" and not study.final_keys and proposal.find_consent(self._root.key):
                 self._is_suspended = False
             if (
@@ -174,7 +181,7 @@ class StudyRunner:
         self._changed.notify()
 
     async def wait_for_suspension(self, timeout_seconds: float) -> None:
-        await self._changed.wait_until(lambda: self._is_suspended or self._is_deleted, timeout_seconds)
+        await self._changed.wait_until(lambda: self._is_suspended or self._has_ended, timeout_seconds)
 
     async def read_first_sum(self) -> FirstSum:
         """Only one of the peer and a reader may have the database open."""
@@ -201,6 +208,8 @@ class StudyRunner:
 
     def _get_own_summary(self) -> StudySummary:
         summary = self._summary
+        if self.is_abandoned and self.peer is None and not self._error:
+            return msgspec.structs.replace(summary, state="deleted" if self._is_deleted else "abandoned")
         if self.peer is not None:
             state, round_number = get_peer_state(self.peer), self.peer.history.state.round
             return msgspec.structs.replace(summary, state=state, committed_round=round_number)
@@ -242,7 +251,7 @@ class StudyRunner:
                 f"{DELETED_LEDGER_ADVICE}. If none has the ledger, move {self.site.path} out of the site directory"
             )
             return [Alert("study_failed", message)]
-        alerts = [] if self._is_deleted else list(self._summary.warnings)
+        alerts = [] if self._has_ended else list(self._summary.warnings)
         if self.peer is not None and not self.peer.links.is_passive:
             alerts = find_warnings(create_view(self.peer))
         if self._reconciler and (delay := self._reconciler.describe_delay()):
@@ -260,11 +269,14 @@ class StudyRunner:
         self._active_at, self._is_suspended = self._root.now, False
         self._changed.notify()
         if self._is_founded:
-            await self._changed.wait_until(lambda: self.peer or self._error or self._is_deleted, _START_TIMEOUT_SECONDS)
+            await self._changed.wait_until(lambda: self.peer or self._error or self._has_ended, _START_TIMEOUT_SECONDS)
         if self._is_deleted:
             raise RequestError(
                 "pruned", f"the study {self.name!r} is deleted; `log` and `verify` still read its ledger"
             )
+        if self.is_abandoned:
+            message = f"the study {self.name!r} is abandoned; `export`, `log` and `--continue-from` still read it"
+            raise RequestError("finished", message)
         if (peer := self.peer) is None:
             cause = self._error or ("is starting" if self._is_founded else "waits for approvals")
             raise RequestError("recovering", f"the study {self.name!r} does not run yet: {cause}")
@@ -303,9 +315,12 @@ class StudyRunner:
         min_delay_seconds, max_delay_seconds = _RESTART_DELAY_RANGE_SECONDS
         delay_seconds = min_delay_seconds
         while True:
-            await self._changed.wait_until(lambda: self._is_deleted or (self._is_founded and not self._is_suspended))
+            await self._changed.wait_until(lambda: self._has_ended or (self._is_founded and not self._is_suspended))
             started_at = self._root.now
             try:
+                if self.is_abandoned:
+                    await self._run_abandoned_study()
+                    return
                 if self._is_deleted:
                     await self._run_deleted_study()
                     return
@@ -320,6 +335,17 @@ class StudyRunner:
                 self._changed.notify()
                 await asyncio.sleep(delay_seconds)
                 delay_seconds = min(2 * delay_seconds, max_delay_seconds)
+
+    async def _run_abandoned_study(self) -> None:
+        self._usage.reservation = Reservation()
+        await asyncio.to_thread(mark_abandoned, self.site.path)
+        await asyncio.to_thread(self._read_genesis)
+        self._error, self.is_checked = None, True
+        if (found := self.find_study()) is not None:
+            self._is_deleted |= found[0].studies[found[1]].is_deleted
+        await self._changed.wait_until(lambda: self._is_deleted)
+        async with self._lock_directory():
+            await asyncio.to_thread(self._delete_models)
 
     async def _run_deleted_study(self) -> None:
         """Delete the models, and keep the ledger complete."""
@@ -336,7 +362,7 @@ class StudyRunner:
             await ledger.maintain_records(study)
 
     async def _run_peer(self) -> None:
-        """Return once the study is suspended or deleted."""
+        """Return once the study is suspended, deleted or abandoned."""
         site, host, root = self.site, self._host, self._root
         disk, is_restored = await asyncio.to_thread(self._open_directory)
         await self._copy_initial_model(disk)
@@ -360,9 +386,9 @@ class StudyRunner:
                 self._changed.notify()
                 logger.info("started at round %d", peer.history.state.round)
                 try:
-                    is_deleted = self._changed.wait_until(lambda: self._is_deleted)
+                    has_ended = self._changed.wait_until(lambda: self._has_ended)
                     await hosted.run_until_failure(
-                        reconciler.run(), self._scrub_copies(peer), self._wait_until_idle(peer), is_deleted
+                        reconciler.run(), self._scrub_copies(peer), self._wait_until_idle(peer), has_ended
                     )
                 finally:
                     self._summary.committed_round = peer.history.state.round

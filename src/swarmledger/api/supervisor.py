@@ -106,10 +106,15 @@ class StudySupervisor:
 
     def is_removed_from(self, proposal: StudyProposal) -> bool:
         runners = filter(None, (self.runners.get(study.name) for study in proposal.studies))
+        if self.root.history.state.rules.records_study_endings:
+            return (
+                proposal.find_consent(self.root.key) is not None
+                and self.root.key not in proposal.list_participant_keys()
+            )
         return any(runner.get_summary().state in ("leaving", "removed") for runner in runners)
 
     async def decide_extension(self, invitee: Invitee, *, is_approved: bool) -> dict[str, Any]:
-        """The consortium's ledger does not know whom a study has removed, so such a site refrains by itself."""
+        """Before format 6, the consortium does not know whom a study has removed, so such a site refrains itself."""
         if is_approved and self.is_removed_from(invitee.proposal):
             raise RequestError("not_member", f"the study has removed {self.root.config.name!r}, which invites nobody")
         invitee = await set_extension_approval(self.root, invitee, is_approved=is_approved)
@@ -210,6 +215,12 @@ class StudySupervisor:
         """Check that the deleted studies' ledgers outlast this disk. A repetition skips the confirmed ones."""
         started_at = self.root.now
         for name, runner in sorted(self.runners.items()):
+            if runner.is_abandoned:
+                message = (
+                    f"study {name}: it is abandoned, so a new disk would not recover it; before you erase this disk, "
+                    f"move {runner.site.path} to an archive"
+                )
+                return CheckResult([Alert("under_replicated", message, [name])])
             if not await runner.confirm_deleted_copies(started_at - max_age_seconds):
                 message = (
                     f"study {name}: too few members have confirmed the ledger of this deleted study, so erase no disk; "
@@ -316,7 +327,7 @@ class StudySupervisor:
             if runner := self.runners.get(study.name):
                 runner.handle_record(proposal, study)
             is_lost: bool | None = False
-            if study.is_deleted and self.root.key in study.final_keys:
+            if study.is_deleted and not study.is_abandoned and self.root.key in study.final_keys:
                 is_lost = study.name not in self._founded_names and await is_ledger_lost(self.root, study)
                 if is_lost is not None:
                     (self._lost_names.add if is_lost else self._lost_names.discard)(study.name)
@@ -343,6 +354,7 @@ class StudySupervisor:
         is_member = not study.final_keys or key in study.final_keys
         has_consent = proposal.find_consent(key) or (proposal.is_founder(key) and study.name in self.runners)
         is_unavailable = study.is_deleted and (study.name in self._lost_names or has_left_study(self.root))
+        is_unavailable |= not study.has_source(key) and study.name not in self.runners
         return is_member and not is_unavailable and bool(has_consent)
 
     async def _install_study(self, proposal: StudyProposal, index: int) -> None:

@@ -142,7 +142,7 @@ def _check_peer(connection: ApiConnection, no_verify: bool) -> Any:
 
 def _check_studies(site_directory: Path, studies: list[dict[str, Any]], no_verify: bool) -> list[str]:
     """Monitoring resumes no finished study. An unfounded one has nothing to lose but the proposer's initial model."""
-    skipped_states = ("invited", "proposed", "deleted", *(("finished", "removed") if no_verify else ()))
+    skipped_states = ("invited", "proposed", "deleted", "abandoned", *(("finished", "removed") if no_verify else ()))
     paths = [site_directory / "studies" / item["name"] for item in studies if item["state"] not in skipped_states]
     results = map_studies(lambda path: _check_peer(ApiConnection.from_site(path), no_verify)["warnings"], paths)
     return [

@@ -23,6 +23,11 @@ _CREATION_EXPLANATIONS = {
     "approved": "It starts within seconds, and the other invited sites join when they approve it.",
     "applied": "`swarmledger study list` shows this site's studies.",
 }
+_ABANDONMENT_EXPLANATIONS = {
+    "pending": "The study has no majority, so it ends once each of its remaining sites has run `study finish`. "
+    "`swarmledger proposal withdraw SITE_DIR {id_prefix}` withdraws this request.",
+    "applied": "The study had no majority, and is abandoned. `export`, `log` and `--continue-from` still read it.",
+}
 
 
 def print_proposal(response: dict[str, Any], as_json: bool, site: Site | None = None) -> None:
@@ -37,6 +42,8 @@ def print_proposal(response: dict[str, Any], as_json: bool, site: Site | None = 
         )
     if response.get("is_creation") and state in _CREATION_EXPLANATIONS:
         explanation = _CREATION_EXPLANATIONS[state]
+    if response.get("is_abandonment") and state in _ABANDONMENT_EXPLANATIONS:
+        explanation = _ABANDONMENT_EXPLANATIONS[state].format(id_prefix=proposal_id[:_ID_PREFIX_LENGTH])
     withdrawals = [
         f"This site no longer approves the contradicting proposal {other_id[:_ID_PREFIX_LENGTH]}."
         for other_id in response.get("withdrawn_proposal_ids", ())

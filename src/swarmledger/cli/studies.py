@@ -26,7 +26,7 @@ from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.settings import StudySettings, check_best_mode, update_settings
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.ledger.state import StudyState
-from swarmledger.site.directory import DELETED_NAME, Site
+from swarmledger.site.directory import ABANDONED_NAME, DELETED_NAME, Site
 from swarmledger.text import format_list
 
 _NONCE_BYTES = 32
@@ -198,6 +198,7 @@ def _describe_directory(path: Path) -> dict[str, Any]:
     except SwarmLedgerError:
         return item | {"state": "failed"}
     name = "leaving" if is_leaving else "removed" if has_left else "finished" if state.is_finished else "stopped"
+    name = "abandoned" if (path / ABANDONED_NAME).exists() else name
     name = "deleted" if (path / DELETED_NAME).exists() else name
     return item | {"study_id": state.study_id.hex(), "state": name, "committed_round": state.round}
 

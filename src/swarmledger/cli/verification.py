@@ -184,7 +184,8 @@ def _verify_studies(site: Site) -> dict[str, dict[str, Any]]:
         if study.final_keys and key not in study.final_keys:
             study_ids.pop(study.name, None)
         elif study.study_id and proposal.find_consent(key) and not study.is_deleted:
-            study_ids[study.name] = study.study_id.hex()
+            if study.has_source(key) or study.name in study_ids:
+                study_ids[study.name] = study.study_id.hex()
     for name, study_id in sorted(study_ids.items()):
         try:
             if not has_genesis(path := site.studies_path / name):

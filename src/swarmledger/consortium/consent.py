@@ -19,6 +19,7 @@ from swarmledger.ledger.commands.study_records import (
     ApproveStudies,
     DeclineStudies,
     ProposeStudies,
+    RenewConsent,
     SetDeletionApproval,
     StudyProposal,
     StudyRecord,
@@ -29,7 +30,7 @@ from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import require_membership, require_quorum
 from swarmledger.site.directory import DATA_NAME, Site
 from swarmledger.site.model_file import ModelFile
-from swarmledger.site.studies import has_genesis, prepare_consent, read_draft_content
+from swarmledger.site.studies import has_genesis, prepare_consent, read_draft_content, read_unfounded_incarnation
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.models import ModelFiles, create_layout
 from swarmledger.storage.shared_files import store_content
@@ -155,6 +156,23 @@ class StudyConsent:
     async def approve_proposal(self, proposal_id: bytes) -> None:
         async with self.lock:
             await self._approve_proposal(self._get_proposal(proposal_id))
+
+    async def renew_consent(self, proposal_id: bytes) -> None:
+        """Give an unfounded study a data directory that can vote, if this site has lost or restored the first."""
+        async with self.lock:
+            proposal = self._get_proposal(proposal_id)
+            if proposal.founder_count or (consent := proposal.find_consent(self._root.key)) is None:
+                return
+            paths = [self._site.studies_path / study.name for study in proposal.studies]
+
+            def is_renewal_due() -> bool:
+                is_recorded = tuple(map(read_unfounded_incarnation, paths)) == consent.incarnations
+                return not (is_recorded or any(map(has_genesis, paths)))
+
+            if await asyncio.to_thread(is_renewal_due):
+                drafts = await self._drafts.load_drafts(proposal)
+                incarnations = [await self._prepare_directory(draft) for draft in drafts]
+                await submit_operation(self._root, RenewConsent(proposal_id, tuple(incarnations)))
 
     async def decline_proposal(self, proposal_id: bytes) -> None:
         """This also ends the automatic approval of a trusted proposer's studies."""

@@ -1,7 +1,8 @@
 """What a site does about proposed studies without its operator: it approves some of them, and founds them.
 
 It approves the studies of a trusted proposer. A key that has replaced another one under the same site ID also repeats
-that key's consents, as soon as a member confirms that the study would admit it.
+that key's consents, as soon as a member confirms that the study would admit it. Before the founding, a site
+renews a consent whose data directories it has lost or restored.
 """
 
 import asyncio
@@ -17,7 +18,7 @@ from swarmledger.consortium.drafts import DraftStore
 from swarmledger.consortium.founding import Draft, create_study_genesis
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.commands.studies import find_proposal, iterate_studies
-from swarmledger.ledger.commands.study_records import FoundStudies, StudyProposal
+from swarmledger.ledger.commands.study_records import Consent, FoundStudies, StudyProposal
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.site_keys import find_site_keys
@@ -44,15 +45,26 @@ class InvitationHandler:
         self._consent = consent
         self._changes: dict[bytes, tuple[int, float]] = {}
         """For each unfounded proposal, its number of consents and when that last changed."""
+        self._checked_consents: set[Consent] = set()
+        """This site's consents that name directories which can vote."""
 
     async def handle_proposals(self) -> bool:
         """Return whether a later call has something to do even if the ledger stays as it is."""
         root, obstacles = self._root, dict[bytes, str]()
-        proposals = [item for item in get_catalog(root) if self._may_approve(item) or self._may_found(item)]
+        proposals = [
+            item
+            for item in get_catalog(root)
+            if self._may_approve(item) or self._find_unchecked_consent(item) or self._may_found(item)
+        ]
         self._changes = {key: item for key, item in self._changes.items() if find_proposal(tuple(proposals), key)}
         for proposal in proposals:
             try:
-                await (self._found_studies(proposal) if self._may_found(proposal) else self._approve_studies(proposal))
+                if consent := self._find_unchecked_consent(proposal):
+                    await self._check_consent(proposal, consent)
+                elif self._may_found(proposal):
+                    await self._found_studies(proposal)
+                else:
+                    await self._approve_studies(proposal)
             except (SwarmLedgerError, OSError) as error:
                 obstacles[proposal.proposal_id] = str(error)
                 # A cause's figures, such as the free disk space, may change with each attempt.
@@ -92,6 +104,18 @@ class InvitationHandler:
                 break
             key = history.replaced_keys[key]
         return False
+
+    def _find_unchecked_consent(self, proposal: StudyProposal) -> Consent | None:
+        if proposal.founder_count or not self._root.history.state.rules.renews_consents:
+            return None
+        consent = proposal.find_consent(self._root.key)
+        return None if consent in self._checked_consents else consent
+
+    async def _check_consent(self, proposal: StudyProposal, consent: Consent) -> None:
+        if self._root.replica.quorum.is_current:
+            await self._consent.renew_consent(proposal.proposal_id)
+            renewed = find_proposal(get_catalog(self._root), proposal.proposal_id) or proposal
+            self._checked_consents.add(renewed.find_consent(self._root.key) or consent)
 
     def _may_found(self, proposal: StudyProposal) -> bool:
         if proposal.founder_count or proposal.find_consent(self._root.key) is None:

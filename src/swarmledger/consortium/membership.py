@@ -103,6 +103,12 @@ class MembershipPlan:
             return False
         return self._is_site_removed(key)
 
+    def list_excluded_keys(self) -> list[Key]:
+        """Return the consenting keys whose sites the study has removed. The consortium's ledger must be complete."""
+        find_name, learners = self._study.state.configuration.find_name, self._pending.learners
+        keys = dict.fromkeys(consent.key for consent in self._proposal.consents)
+        return [key for key in keys if find_name(key) is None and key not in learners and self._is_site_removed(key)]
+
     def find_successor(self, key: Key) -> Member | None:
         """Return the consortium's member as which the site of the removed `key` may still join the study."""
         consortium = self._consortium

@@ -7,7 +7,7 @@ says what a member still gets between its removal from the consortium and that f
 import asyncio
 import functools
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from swarmledger.consortium.admissions import confirm_admission_states, fetch_admission_states
 from swarmledger.consortium.consent import submit_operation
@@ -17,6 +17,7 @@ from swarmledger.consortium.membership import (
     list_removed_members,
     opens_second_account,
 )
+from swarmledger.consortium.study_endings import EndingReporter
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.approvals import has_capacity
 from swarmledger.ledger.commands.conflicts import is_contradiction
@@ -69,6 +70,7 @@ class MemberReconciler(ConsortiumView):
         self._root = root
         self._peer = peer
         self._find_study = find_study
+        self._endings = EndingReporter(root, peer, find_study)
         self._removal_rounds = {member.key: 0 for member in list_removed_members(root.history, peer.history)}
         """The study's open round when this peer learned of each removal from the consortium, or 0 before its start."""
         self._passed_acceptance_times: dict[Key, float] = {}
@@ -108,6 +110,9 @@ class MemberReconciler(ConsortiumView):
         keys.sort(key=lambda key: key not in root.replica.detector.online)
         return list(filter(None, map(root.pending.get_address, keys)))[:_MAX_SEED_COUNT]
 
+    async def request_abandonment(self) -> dict[str, Any] | None:
+        return await self._endings.request_abandonment()
+
     def check_request(self, change: Change) -> None:
         if isinstance(change, RemoveMember) and not change.follows_consortium and (found := self._find_study()):
             plan = MembershipPlan(self._root.history, self._peer.history, self._peer.pending, found[0])
@@ -145,6 +150,7 @@ class MemberReconciler(ConsortiumView):
                 root.history.state.position,
                 peer.history.state.position,
                 root.history.is_complete,
+                peer.replica.quorum.has_quorum and peer.replica.quorum.is_current,
                 {key for key in joiner_keys if key in root.replica.detector.online},
                 dict(root.removal_readiness.acceptance_times),
             )
@@ -168,6 +174,10 @@ class MemberReconciler(ConsortiumView):
                     self.obstacle = str(error)
                     await asyncio.sleep(peer.replica.detector.timeout_seconds / 2)
                 self._pass_loss_acceptances()
+                try:
+                    await self._endings.update_records()
+                except RequestError:
+                    handled_version = None
             await asyncio.sleep(_POLL_SECONDS)
             await root.stepper.wait_until(needs_poll)
 
@@ -189,6 +199,8 @@ class MemberReconciler(ConsortiumView):
     def describe_delay(self) -> str | None:
         """Return why the study's members differ from the consortium's, unless the open round will resolve that."""
         state = self._peer.history.state
+        if request := self._endings.describe_request():
+            return request
         if self._outdated_names:
             return (
                 f"the admission of {format_list(self._outdated_names)} waits until that site is online with a release "

@@ -23,6 +23,7 @@ from swarmledger.ledger.governance import (
     RemoveMember,
     Revert,
     SetFormatVersion,
+    SetLifecycle,
     SetSettings,
     compute_proposal_id,
     count_required_approvals,
@@ -126,6 +127,8 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
 
     If an entry ends the proposal before the answer, the request applies to the state after that entry.
     """
+    if change == SetLifecycle("finish") and (response := await peer.consortium.request_abandonment()):
+        return response
     await wait_for_leader_log(peer)
     history, pending, replaced = peer.history, peer.pending, dict[bytes, Proposal]()
     while True:

@@ -1,5 +1,7 @@
 """What a study's peer takes from its consortium, whose ledger is not a part of the study's."""
 
+from typing import Any
+
 from swarmledger.ledger.commands.records import ChangeApprovals, Operation, SetAddress
 from swarmledger.ledger.governance import Change
 from swarmledger.ledger.signing import Key
@@ -35,6 +37,10 @@ class ConsortiumView:
     def list_seeds(self) -> list[str]:
         """Return the consortium's current addresses of a few participants, which the study's ledger may lack."""
         return []
+
+    async def request_abandonment(self) -> dict[str, Any] | None:
+        """Return the answer to `study finish` if the consortium decides on it, because the study has no majority."""
+        return None
 
     def check_request(self, change: Change) -> None:
         """Raise RequestError if the automatic approvals would undo an operator's request of `change`."""

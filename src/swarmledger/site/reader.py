@@ -20,7 +20,7 @@ from swarmledger.ledger.segment import Fork
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, apply_decision
 from swarmledger.ledger.views import describe_entry, describe_genesis
-from swarmledger.site.directory import DELETED_NAME, Site
+from swarmledger.site.directory import ABANDONED_NAME, DELETED_NAME, Site
 from swarmledger.storage.data_directory import (
     APPROVALS_PREFIX,
     EVALUATION_PREFIX,
@@ -133,6 +133,8 @@ class SiteReader:
         try:
             content, state = (self.site.path / DELETED_NAME).read_bytes(), self.history.state
         except FileNotFoundError:
+            return False
+        if (self.site.path / ABANDONED_NAME).exists():
             return False
         if content.isdigit():
             return not state.is_finished or len(self.decisions) < int(content)

@@ -30,6 +30,7 @@ from swarmledger.site.reader import SiteReader
 from swarmledger.storage import shared_files
 from swarmledger.storage.data_directory import initialize_data_directory
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
+from swarmledger.storage.last_vote import is_original_directory
 from swarmledger.storage.marker import remove_markers
 
 MODEL_PATTERNS = "models/*", "partial/*", "scratch/*", "masked/*"
@@ -46,7 +47,8 @@ def list_founded_paths(site: Site) -> list[Path]:
 
 def list_voting_paths(site: Site) -> list[Path]:
     """Return the directories of the studies whose peers can run."""
-    return [path for path in list_founded_paths(site) if not (path / directory.DELETED_NAME).exists()]
+    names = directory.DELETED_NAME, directory.ABANDONED_NAME
+    return [path for path in list_founded_paths(site) if not any((path / name).exists() for name in names)]
 
 
 def list_study_names(site: Site) -> tuple[set[str], set[str]]:
@@ -72,10 +74,19 @@ def has_database(path: Path) -> bool:
     return (path / directory.DATA_NAME / DATABASE_NAME).exists()
 
 
+def read_unfounded_incarnation(path: Path) -> bytes | None:
+    """Return None if the data directory of an unfounded study is missing, a copy or restored."""
+    if not (has_database(path) and (path / directory.MEMBER_NAME).exists()):
+        return None
+    if (path / directory.RESTORED_NAME).exists() or not is_original_directory(LocalDisk(path / directory.DATA_NAME)):
+        return None
+    return read_json(path / directory.MEMBER_NAME, parse_member).incarnation
+
+
 def prepare_consent(site: Site, name: str, draft_content: bytes) -> bytes:
     """Create a study's directory with a new data directory, and return the incarnation that the consent must name.
 
-    An earlier consent may still be committed, so a repetition returns the same one.
+    An earlier consent may still be committed, so a repetition returns the same one, unless that could not vote.
     """
     path = site.studies_path / name
     if has_genesis(path):
@@ -87,10 +98,15 @@ def prepare_consent(site: Site, name: str, draft_content: bytes) -> bytes:
         # No consent names an incomplete directory. A crash may have left its database without a marker.
         remove_unfounded_study(path)
     _write_draft(site, path, draft_content)
-    if not (has_database(path) and (path / directory.MEMBER_NAME).exists()):
+    if read_unfounded_incarnation(path) is None:
+        # The mark makes the next call repeat these steps after a crash. No ledger has the new incarnation yet.
+        if has_database(path):
+            mark_restored(path)
         member = _write_member(site, path)
-        if not has_database(path):
-            initialize_data_directory(LocalDisk(path / directory.DATA_NAME), member.key, member.incarnation)
+        initialize_data_directory(LocalDisk(path / directory.DATA_NAME), member.key, member.incarnation)
+        if (path / directory.RESTORED_NAME).exists():
+            (path / directory.RESTORED_NAME).unlink()
+            sync_directory(path)
     _write_access_files(site, path)
     return read_json(path / directory.MEMBER_NAME, parse_member).incarnation
 
@@ -152,6 +168,11 @@ def remove_unfounded_study(path: Path) -> None:
 def mark_restored(path: Path) -> None:
     """Make the study's next start count as one with --restored, also if that is in a later process."""
     write_file(path / directory.RESTORED_NAME, b"", overwrite=True)
+
+
+def mark_abandoned(path: Path) -> None:
+    if not (path / directory.ABANDONED_NAME).exists():
+        write_file(path / directory.ABANDONED_NAME, b"")
 
 
 def delete_models(path: Path) -> int:

@@ -31,7 +31,12 @@ from swarmledger.ledger.commands.statistics import (
     apply_statistic_operation,
     check_statistic_operation,
 )
-from swarmledger.ledger.commands.studies import apply_study_operation, check_study_operation, follow_members
+from swarmledger.ledger.commands.studies import (
+    apply_study_operation,
+    check_operation_format,
+    check_study_operation,
+    follow_members,
+)
 from swarmledger.ledger.commands.study_records import StudyOperation
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import check_evaluation, check_update_fields
@@ -151,6 +156,7 @@ def _check_operation(context: CommandContext, operation: Operation) -> None:
                 check_evaluation(context.study_id, evaluation)
                 _check_evaluated_round(context, evaluation.round)
         case _ if isinstance(operation, StudyOperation):
+            check_operation_format(context.rules, operation)
             check_study_operation(operation)
         case _ if isinstance(operation, StatisticOperation):
             check_statistic_operation(operation)

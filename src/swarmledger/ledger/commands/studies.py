@@ -3,12 +3,15 @@
 | Command | Takes effect if |
 |---|---|
 | `ProposeStudies` | No study has one of its names, its data sets are free, and the signer is invited |
-| `ApproveStudies` | The signer is invited and has no consent yet, so a recorded incarnation never changes |
+| `ApproveStudies` | The signer is invited and has no consent yet |
+| `RenewConsent` | The signer has consented, and the studies are not founded |
 | `DeclineStudies` | The signer is invited, and is no participant of founded studies |
 | `FoundStudies` | Its consents are the current ones: a majority of the invited, and at least `min_founder_count` |
 | `RecordFinish` | The signer has consented to the study |
 | `SetDeletionApproval` | The signer is a member of the finished study. `count_required_deletions` delete it. |
-| `SetExtensionApproval` | The signer has consented to founded studies. A majority of such sites invites the member. |
+| `SetExtensionApproval` | The signer takes part in founded studies. A majority of such sites invites the member. |
+| `RecordExclusions` | The signer has consented. A later position replaces the keys, and an equal one adds to them. |
+| `SetAbandonmentApproval` | The signer takes part in the unfinished study. All such sites abandon it. |
 """
 
 import unicodedata
@@ -24,7 +27,10 @@ from swarmledger.ledger.commands.study_records import (
     Extension,
     FoundStudies,
     ProposeStudies,
+    RecordExclusions,
     RecordFinish,
+    RenewConsent,
+    SetAbandonmentApproval,
     SetDeletionApproval,
     SetExtensionApproval,
     StudyOperation,
@@ -32,11 +38,13 @@ from swarmledger.ledger.commands.study_records import (
     StudyRecord,
 )
 from swarmledger.ledger.encoding import HASH_SIZE, LedgerError, hash_value
+from swarmledger.ledger.formats.rules import FormatRules
 from swarmledger.ledger.governance import Proposal, ReplaceMember
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet, normalize_name
 from swarmledger.ledger.signing import Key
 
 Catalog = tuple[StudyProposal, ...]
+_FoundedStudyOperation = RecordFinish | SetDeletionApproval | RecordExclusions | SetAbandonmentApproval
 
 MAX_SWEEP_STUDY_COUNT = 100
 _MAX_NAME_BYTES = 200
@@ -55,6 +63,14 @@ def check_study_name(name: str) -> None:
         )
 
 
+def check_operation_format(rules: FormatRules, operation: StudyOperation) -> None:
+    is_study_record = isinstance(operation, RecordExclusions | SetAbandonmentApproval)
+    if (is_study_record and not rules.records_study_endings) or (
+        isinstance(operation, RenewConsent) and not rules.renews_consents
+    ):
+        raise LedgerError(f"the ledger's format has no command {type(operation).__name__}")
+
+
 def check_study_operation(operation: StudyOperation) -> None:
     if isinstance(operation, ProposeStudies):
         names = operation.names
@@ -68,7 +84,7 @@ def check_study_operation(operation: StudyOperation) -> None:
             raise LedgerError(f"two of the studies {', '.join(names)} have the same name")
         for name in names:
             check_study_name(name)
-    if isinstance(operation, ProposeStudies | ApproveStudies):
+    if isinstance(operation, ProposeStudies | ApproveStudies | RenewConsent):
         if any(len(incarnation) != INCARNATION_SIZE for incarnation in operation.incarnations):
             raise LedgerError(f"a consent has an incarnation that is not {INCARNATION_SIZE} bytes long")
     if isinstance(operation, FoundStudies) and any(len(item) != HASH_SIZE for item in operation.study_ids):
@@ -81,6 +97,10 @@ def compute_creation_id(draft_hashes: Sequence[bytes]) -> bytes:
 
 def compute_deletion_id(study: StudyRecord) -> bytes:
     return hash_value(("delete_study", study.study_id))
+
+
+def compute_abandonment_id(study: StudyRecord) -> bytes:
+    return hash_value(("abandon_study", study.study_id))
 
 
 def iterate_studies(catalog: Catalog) -> Iterator[tuple[StudyProposal, int, StudyRecord]]:
@@ -157,7 +177,7 @@ def follow_members(catalog: Catalog, members: MemberSet, applied: Iterable[Propo
         consents = [item if item.key in members else replace(item, has_left=True) for item in proposal.consents]
         if proposal.founder_count or not consents[0].has_left:
             remaining = (item for item in consents if proposal.founder_count or not item.has_left)
-            studies = tuple(_end_deletion(study, members) for study in proposal.studies)
+            studies = tuple(_end_approvals(study, members) for study in proposal.studies)
             proposal = replace(proposal, studies=studies, invited_keys=tuple(invited_keys), consents=tuple(remaining))
             proposals.append(replace(proposal, extensions=tuple(_prune_extensions(proposal, members))))
     return tuple(proposals)
@@ -168,11 +188,14 @@ def _apply_to_proposal(
 ) -> StudyProposal | None:
     """Return None if the proposal ends."""
     key = signer.key
-    if isinstance(operation, RecordFinish | SetDeletionApproval):
+    if isinstance(operation, _FoundedStudyOperation):
         if not (proposal.founder_count and any(item.study_id == operation.study_id for item in proposal.studies)):
             return proposal
         studies = (_apply_to_study(proposal, study, members, key, operation) for study in proposal.studies)
-        return replace(proposal, studies=tuple(studies))
+        proposal = replace(proposal, studies=tuple(studies))
+        if isinstance(operation, RecordExclusions):
+            return replace(proposal, extensions=tuple(_prune_extensions(proposal, members)))
+        return proposal
     if isinstance(operation, ProposeStudies) or operation.proposal_id != proposal.proposal_id:
         return proposal
     consent, declined_keys = proposal.find_consent(key), tuple(item for item in proposal.declined_keys if item != key)
@@ -181,6 +204,11 @@ def _apply_to_proposal(
             if len(incarnations) == len(proposal.studies):
                 consents = (*proposal.consents, Consent(key, signer.name, signer.address, incarnations))
                 return replace(proposal, consents=consents, declined_keys=declined_keys)
+        case RenewConsent(_, incarnations) if consent and not proposal.founder_count:
+            if len(incarnations) == len(proposal.studies):
+                renewed = replace(consent, incarnations=incarnations)
+                consents = tuple(renewed if item is consent else item for item in proposal.consents)
+                return replace(proposal, consents=consents)
         case DeclineStudies() if proposal.is_invited(key) and not (consent and proposal.founder_count):
             if consent is proposal.consents[0]:
                 return None
@@ -191,8 +219,9 @@ def _apply_to_proposal(
             if is_current and len(proposal.consents) >= proposal.count_required_consents(members):
                 studies = (replace(item, study_id=study_ids[index]) for index, item in enumerate(proposal.studies))
                 return replace(proposal, studies=tuple(studies), founder_count=len(proposal.consents))
-        case SetExtensionApproval(_, invitee_key, is_approved) if consent and proposal.founder_count:
-            if invitee_key in members and not proposal.is_invited(invitee_key):
+        case SetExtensionApproval(_, invitee_key, is_approved) if proposal.founder_count:
+            is_participant = key in proposal.list_participant_keys()
+            if is_participant and invitee_key in members and not proposal.is_invited(invitee_key):
                 return _set_extension_approval(proposal, key, invitee_key, is_approved)
     return proposal
 
@@ -211,9 +240,10 @@ def _set_extension_approval(proposal: StudyProposal, key: Key, invitee_key: Key,
 
 def _prune_extensions(proposal: StudyProposal, members: MemberSet) -> Iterator[Extension]:
     """A departure must not complete an invitation, so it ends one that the remaining approvals would pass."""
+    participant_keys = set(proposal.list_participant_keys())
     for item in proposal.extensions:
-        approver_keys = tuple(key for key in item.approver_keys if key in members)
-        is_pending = 0 < 2 * len(approver_keys) <= len(proposal.list_participant_keys())
+        approver_keys = tuple(key for key in item.approver_keys if key in participant_keys)
+        is_pending = 0 < 2 * len(approver_keys) <= len(participant_keys)
         if item.key in members and (is_pending or proposal.is_invited(item.key)):
             yield Extension(item.key, approver_keys)
 
@@ -223,10 +253,16 @@ def _apply_to_study(
     study: StudyRecord,
     members: MemberSet,
     key: Key,
-    operation: RecordFinish | SetDeletionApproval,
+    operation: _FoundedStudyOperation,
 ) -> StudyRecord:
     if study.study_id != operation.study_id or study.is_deleted:
         return study
+    if not isinstance(operation, SetDeletionApproval) and study.is_abandoned:
+        return study
+    if isinstance(operation, RecordExclusions):
+        return _record_exclusions(proposal, study, operation) if proposal.find_consent(key) else study
+    if isinstance(operation, SetAbandonmentApproval):
+        return _set_abandonment_approval(proposal, study, key, operation.is_approved)
     if isinstance(operation, RecordFinish):
         final_keys, decision_count = (
             study.final_keys or operation.final_keys,
@@ -245,8 +281,30 @@ def _apply_to_study(
     return replace(study, deletion_keys=deletion_keys, is_deleted=is_deleted)
 
 
-def _end_deletion(study: StudyRecord, members: MemberSet) -> StudyRecord:
+def _record_exclusions(proposal: StudyProposal, study: StudyRecord, operation: RecordExclusions) -> StudyRecord:
+    """Two members at one position differ only if one of them lacks the consent of a removed site's next key."""
+    if operation.position < study.exclusion_position:
+        return study
+    keys = {*operation.keys, *(study.excluded_keys if operation.position == study.exclusion_position else ())}
+    excluded_keys = tuple(dict.fromkeys(consent.key for consent in proposal.consents if consent.key in keys))
+    return replace(study, excluded_keys=excluded_keys, exclusion_position=operation.position)
+
+
+def _set_abandonment_approval(proposal: StudyProposal, study: StudyRecord, key: Key, is_approved: bool) -> StudyRecord:
+    """Only an approval completes an abandonment, and never a departure."""
+    participant_keys = [item for item in proposal.list_participant_keys() if item not in study.excluded_keys]
+    if study.final_keys:
+        return study
+    approver_keys = {*study.abandonment_keys, key} if is_approved else set(study.abandonment_keys) - {key}
+    study = replace(study, abandonment_keys=tuple(item for item in participant_keys if item in approver_keys))
+    if key in study.abandonment_keys and not proposal.list_missing_abandonment_keys(study):
+        return replace(study, final_keys=study.abandonment_keys, abandonment_keys=(), is_abandoned=True)
+    return study
+
+
+def _end_approvals(study: StudyRecord, members: MemberSet) -> StudyRecord:
     """A departure must not complete a deletion, so it ends the proposal if the leaver approves or it would pass."""
+    study = replace(study, abandonment_keys=tuple(key for key in study.abandonment_keys if key in members))
     has_leaver = any(key not in members for key in study.deletion_keys)
     is_ended = has_leaver or len(study.deletion_keys) >= count_required_deletions(study, members)
     return replace(study, deletion_keys=()) if is_ended and not study.is_deleted else study

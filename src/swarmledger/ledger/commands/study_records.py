@@ -24,6 +24,17 @@ class StudyRecord(Record, frozen=True):
     """The most decisions after the finish that a member has reported. A suspended peer with fewer must catch up."""
     data_set_hash: bytes = b""
     """That of `privacy.data_set`, if the study has a budget."""
+    excluded_keys: tuple[Key, ...] = ()
+    """The consenting keys whose sites the study itself has removed, as of its `exclusion_position`."""
+    exclusion_position: tuple[int, int] = (0, 0)
+    abandonment_keys: tuple[Key, ...] = ()
+    """The participants that have asked to finish the study while it had no majority."""
+    is_abandoned: bool = False
+    """Whether all of them have. They are then the `final_keys`, and the study's own ledger has no finish."""
+
+    def has_source(self, key: Key) -> bool:
+        """Return False if the site of `key` would get no entry and no model into a new directory."""
+        return not self.is_abandoned and key not in self.excluded_keys
 
 
 class Consent(Record, frozen=True):
@@ -85,7 +96,16 @@ class StudyProposal(Record, frozen=True):
         return any(consent.key == key for consent in self.consents[: self.founder_count])
 
     def list_participant_keys(self) -> list[Key]:
-        return [consent.key for consent in self.consents if not consent.has_left]
+        """Omit the sites that have left the consortium, or each of the unfinished studies."""
+        excluded_keys = {key for study in self.studies for key in study.excluded_keys}
+        for study in self.studies:
+            if not study.final_keys:
+                excluded_keys.intersection_update(study.excluded_keys)
+        return [item.key for item in self.consents if not item.has_left and item.key not in excluded_keys]
+
+    def list_missing_abandonment_keys(self, study: StudyRecord) -> list[Key]:
+        ignored_keys = {*study.excluded_keys, *study.abandonment_keys}
+        return [key for key in self.list_participant_keys() if key not in ignored_keys]
 
     def find_consent(self, key: Key) -> Consent | None:
         return next((consent for consent in self.consents if consent.key == key and not consent.has_left), None)
@@ -146,6 +166,26 @@ class SetExtensionApproval(Record, frozen=True, tag=26):
     is_approved: bool
 
 
+class RecordExclusions(Record, frozen=True, tag=27):
+    """What the study's ledger shows at `position`. See `StudyRecord.excluded_keys`."""
+
+    study_id: bytes
+    position: tuple[int, int]
+    keys: tuple[Key, ...]
+
+
+class SetAbandonmentApproval(Record, frozen=True, tag=28):
+    study_id: bytes
+    is_approved: bool
+
+
+class RenewConsent(Record, frozen=True, tag=29):
+    """Names the signer's new data directories before the founding, when none of them can have voted."""
+
+    proposal_id: bytes
+    incarnations: tuple[bytes, ...]
+
+
 StudyOperation = (
     ProposeStudies
     | ApproveStudies
@@ -154,4 +194,7 @@ StudyOperation = (
     | RecordFinish
     | SetDeletionApproval
     | SetExtensionApproval
+    | RecordExclusions
+    | SetAbandonmentApproval
+    | RenewConsent
 )

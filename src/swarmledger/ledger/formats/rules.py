@@ -65,6 +65,11 @@ class FormatRules:
         self.has_model_drops = version >= 6
         self.limits_update_weights = version >= 6
         """A distant step is scaled down, and a dominant masked update counts less (`ledger/update_weights.py`)."""
+        self.records_study_endings = version >= 6
+        """A consortium records whom its studies have removed, and which of them are abandoned."""
+        self.renews_consents = version >= 6
+        self.keeps_removal_approvals = version >= 6
+        """The approvals of a site's removal outlast a change of its key (`ledger/commands/deferred_removals.py`)."""
 
 
 @functools.cache

@@ -1,0 +1,70 @@
+"""The commands for a study that has lost its majority, and for a site that a study has removed."""
+
+import shutil
+
+import pytest
+
+from swarmledger.site.directory import Site
+from swarmledger.site.reader import SiteReader
+from tests.support.cluster import run_command, run_json_command, wait_until
+
+pytestmark = pytest.mark.slow
+
+
+def wait_for_study_state(consortium, peer, state):
+    wait_until(lambda: consortium.get_states(peer).get("tumor") == state, f"the state {state} at {peer.name}")
+
+
+def wait_for_check(peer, *options):
+    wait_until(lambda: run_command("status", peer.path, "--check", *options, check=False).returncode == 0, "the check")
+
+
+def test_remaining_site_finishes_exports_and_deletes_a_study_without_a_majority(create_consortium, tmp_path):
+    consortium = create_consortium(3)
+    member, lost_site, other_site = consortium
+    study = consortium.create_study("tumor", [member, lost_site], start_paused=True)
+    study.wait_for_all_voters()
+    lost_site.kill()
+    for peer in (member, other_site):
+        run_command("member", "remove", peer.path, lost_site.name)
+    wait_until(lambda: "each remaining site runs" in str(member.get_status()["warnings"]), "the advice")
+    assert run_json_command("study", "finish", study[0].path)["state"] == "applied"
+    wait_for_study_state(consortium, member, "abandoned")
+    wait_until(lambda: member.get_status()["warnings"] == [], "the end of the warnings")
+    wait_for_check(member, "--no-verify")
+    run_command("export", study[0].path, "--output", tmp_path / "model.safetensors")
+    options = "--continue-from", study[0].path, "--round", 0, "--members", member.name, "--allow-setting-changes"
+    consortium.propose_study("successor", *options)
+
+    assert run_json_command("study", "delete", study[0].path)["state"] == "applied"
+    wait_until(lambda: not any((study[0].data_path / "models").glob("*")), "the deletion of the models")
+    member.stop()
+    run_command("verify", member.path)
+    consortium.start([member])
+    wait_for_study_state(consortium, member, "deleted")
+    wait_until(lambda: "to an archive" in str(run_command("status", member.path, "--check", check=False)), "the note")
+    member.stop()
+    study[0].path.rename(tmp_path / "archive")
+    consortium.start([member])
+    run_command("verify", member.path)
+    wait_for_check(member, "--no-verify")
+    assert "tumor" not in consortium.get_states(member)
+
+
+def test_site_passes_verify_without_the_directory_of_a_study_that_it_has_left(create_consortium):
+    consortium = create_consortium(3)
+    study, leaver = consortium.create_study("tumor", start_paused=True), consortium[2]
+    wait_until(lambda: all(len(peer.get_status()["members"]) == 3 for peer in study), "all members")
+    run_command("member", "remove", study[2].path, leaver.name)
+    wait_for_study_state(consortium, leaver, "removed")
+
+    def is_removal_recorded():
+        with SiteReader(Site(leaver.path)) as reader:
+            return bool(reader.studies[0].studies[0].excluded_keys)
+
+    wait_until(is_removal_recorded, "the consortium's record")
+    leaver.stop()
+    shutil.rmtree(study[2].path)
+    consortium.start([leaver])
+    run_command("verify", leaver.path)
+    assert "tumor" not in consortium.get_states(leaver)

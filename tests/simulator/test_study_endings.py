@@ -1,0 +1,153 @@
+"""What the consortium records about a study's removals and its lost majority, and consents after a disk's loss."""
+
+import asyncio
+
+import pytest
+
+from simulator.consortium.ledgers import CONSORTIUM_NAME
+from simulator.consortium.scenario import ConsortiumScenario
+from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.governance import AddMember, RemoveMember, SetLifecycle
+from swarmledger.peer.approvals import propose_change
+from swarmledger.peer.view import get_peer_state
+from tests.simulator import test_consortium_members
+from tests.simulator.test_consortium_members import NAME, get_peer, get_state, run_at_site, start_study
+from tests.simulator.test_open_consortium_bugs import approve_study, propose_study, restart_without_study
+
+pytestmark = pytest.mark.slow
+
+run_script = test_consortium_members.run_script
+FINISH = SetLifecycle("finish")
+
+
+def get_record(plan, machine):
+    return plan.get_proposal(machine.supervisor).studies[0]
+
+
+def request_finish(machine):
+    return run_at_site(machine, propose_change(get_peer(machine), FINISH))
+
+
+async def wait_for_quorum_loss(scenario, members):
+    await scenario._wait_until(lambda: {get_peer_state(get_peer(item)) for item in members} == {"no_quorum"}, "a stall")
+
+
+async def remove_majority(scenario):
+    """Return the plan of a study of four, whose last two sites the consortium has removed while they were offline."""
+    operators, sites = scenario.operators, list(scenario.operators.members)
+    plan = await start_study(scenario, sites, min_updates=2)
+    for machine in scenario.spares[:2]:
+        scenario._start_site(machine)
+        await operators.change_members(None, machine)
+    await asyncio.sleep(10)
+    for machine in sites[2:]:
+        machine.stop_process(loses_power=False)
+    operators.members = [*sites[:2], *scenario.spares[:2]]
+    for count, machine in enumerate(sites[2:]):
+        await remove_offline_site(scenario, machine, 5 - count)
+    await wait_for_quorum_loss(scenario, sites[:2])
+    return plan, sites[:2], sites[2:]
+
+
+async def remove_offline_site(scenario, leaver, member_count):
+    checker, voters = scenario.ledgers.by_name[CONSORTIUM_NAME].checker, scenario.operators.members
+    change = RemoveMember(leaver.member.name, leaver.member.key)
+    checker.approvers[hash_value(change)] = {machine.member.key for machine in voters}
+    for machine in voters:
+        await machine.run_operation(lambda supervisor: propose_change(supervisor.root, change))
+    await scenario._wait_until(lambda: len(checker.state.members) == member_count, "the removal")
+
+
+@pytest.mark.parametrize("study_version", [5, 6])
+def test_abandonment_needs_every_remaining_site_and_outlasts_a_restart(run_script, monkeypatch, study_version):
+    monkeypatch.setattr(ConsortiumScenario, "study_format_version", study_version)
+
+    async def run_steps(scenario):
+        plan, (first, second), _ = await remove_majority(scenario)
+        assert await request_finish(first) is None
+        await asyncio.sleep(20)
+        assert not get_record(plan, second).is_abandoned
+        assert any("study finish" in alert.message for alert in second.supervisor.find_study_warnings([NAME]))
+        first.stop_process(loses_power=True)
+        assert await request_finish(second) is None
+        first.start_process()
+        path = restart_without_study(scenario, second)
+        await asyncio.sleep(30)
+        assert first.supervisor.runners[NAME].get_summary().state == "abandoned" and get_peer(first) is None
+        assert first.supervisor._budget.usages[NAME].reservation.disk_bytes == 0
+        assert not path.exists() and second.supervisor.find_warnings() == []
+
+    run_script(run_steps)
+
+
+def test_request_becomes_an_approval_of_the_finish_if_the_majority_returns(run_script):
+    async def run_steps(scenario):
+        plan, (first, second), leavers = await remove_majority(scenario)
+        assert await request_finish(first) is None
+        for machine in leavers:
+            machine.start_process()
+        await scenario._wait_until(lambda: len(get_state(scenario).members) == 2, "the removals")
+        await scenario._wait_until(lambda: not get_record(plan, second).abandonment_keys, "the withdrawal")
+        scenario.ledgers.by_name[NAME].checker.approvers[hash_value(FINISH)] = {first.member.key, second.member.key}
+        assert await request_finish(second) is None
+        await scenario._wait_until(lambda: get_state(scenario).is_finished, "the finish")
+        assert not get_record(plan, second).is_abandoned
+
+    run_script(run_steps)
+
+
+def test_outage_of_current_members_abandons_nothing(run_script):
+    async def run_steps(scenario):
+        member, other_member, *_ = scenario.operators.members
+        await approve_study(scenario, plan := await propose_study(scenario, [member, other_member]), [other_member])
+        await scenario._wait_for_recovery()
+        other_member.stop_process(loses_power=False)
+        await wait_for_quorum_loss(scenario, [member])
+        assert (await request_finish(member)).code == "no_quorum"
+        assert not get_record(plan, member).abandonment_keys
+
+    run_script(run_steps)
+
+
+def test_consortium_of_format_5_names_the_upgrade(run_script, monkeypatch):
+    monkeypatch.setattr(ConsortiumScenario, "consortium_format_version", 5)
+
+    async def run_steps(scenario):
+        _, members, _ = await remove_majority(scenario)
+        assert "study upgrade" in str(await request_finish(members[0]))
+
+    run_script(run_steps)
+
+
+def test_readmitted_site_recreates_the_directory_that_it_has_deleted(run_script):
+    async def run_steps(scenario):
+        *members, leaver = sites = scenario.operators.members
+        await scenario.operators.exclude_site(plan := await start_study(scenario, sites), leaver)
+        await scenario._wait_for_recovery()
+        path = restart_without_study(scenario, leaver)
+        await asyncio.sleep(30)
+        assert not path.exists()
+        plan.excluded.clear()
+        scenario.ledgers.excluded_keys[NAME].clear()
+        for machine in members:
+            assert await run_at_site(machine, propose_change(get_peer(machine), AddMember(leaver.member))) is None
+        await scenario._wait_for_recovery()
+
+    run_script(run_steps)
+
+
+def test_study_commits_after_its_approvers_lost_their_directories_before_the_founding(run_script):
+    async def run_steps(scenario):
+        proposer, *approvers, last_site = members = scenario.operators.members
+        await approve_study(scenario, plan := await propose_study(scenario, members, min_updates=4), approvers)
+        for machine in approvers:
+            machine.stop_process(loses_power=False)
+            machine.wipe_directories([machine.path / "studies" / NAME])
+            machine.start_process()
+            await asyncio.sleep(10)
+        await approve_study(scenario, plan, [last_site])
+        await scenario._wait_until(lambda: NAME in scenario.ledgers.by_name, "the founding")
+        await scenario._wait_until(lambda: get_peer(proposer) and get_state(scenario).round, "the first round")
+        assert not any(entry.incarnation_claims for entry in scenario.ledgers.by_name[NAME].checker.entries.values())
+
+    run_script(run_steps)
