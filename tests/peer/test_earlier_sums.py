@@ -112,19 +112,33 @@ def test_added_keys_with_ambiguous_distances_count_as_repeats_at_any_weight(crea
     assert list_reasons(entry).count("repeated_update") == 3
 
 
+TWO_MATRICES = WEIGHTS | {"head": WEIGHTS["weight"]}
+
+
+def submit_unequal_steps(cluster, sample_counts, base=TWO_MATRICES):
+    """Each of the first two sites has 80 times the others' step in one matrix. Return the round's entry."""
+    round_number, peers = cluster.get_committed_round() + 1, cluster[: len(sample_counts)]
+    for index, (peer, sample_count) in enumerate(zip(peers, sample_counts, strict=True)):
+        update = compute_update(base, peer.name, 3)
+        for name in ["weight", "head"][index : index + 1]:
+            update[name] = base[name] + 80 * (update[name] - base[name])
+        submit_weights(peer, round_number, update, sample_count)
+    cluster.wait_for_round(round_number)
+    return cluster[0].get_entry(round_number)
+
+
 def test_round_that_withheld_every_tensor_is_no_earlier_sum(create_cluster):
-    cluster = create_cluster(3, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
-    assert submit_sign_steps(cluster, cluster.peers, range(3), [20_000, 100, 100])["ring_scale"]["withheld_tensors"]
-    assert len(submit_sign_steps(cluster, cluster.peers, range(3), [400, 100, 100])["updates"]) == 3
+    cluster = create_cluster(3, weights=TWO_MATRICES, secure_aggregation=True, **SETTINGS)
+    assert submit_unequal_steps(cluster, [100, 100, 1])["ring_scale"]["withheld_tensors"].keys() == TWO_MATRICES.keys()
+    entry = submit_unequal_steps(cluster, [100, 100, 400])
+    assert len(entry["updates"]) == 3 and "withheld_tensors" not in entry["ring_scale"]
 
 
 def test_audit_credits_no_site_for_a_round_that_withheld_every_tensor(create_cluster, tmp_path):
-    cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
-    assert submit_sign_steps(cluster, cluster.peers, range(4), [100, 100, 100, 40_000])["ring_scale"][
-        "withheld_tensors"
-    ]
+    cluster = create_cluster(4, weights=TWO_MATRICES, secure_aggregation=True, **SETTINGS)
+    assert submit_unequal_steps(cluster, [100, 100, 1, 1])["ring_scale"]["withheld_tensors"]
     cluster[3].request("POST", "/v1/trainer/end")
-    submit_sign_steps(cluster, cluster[:3], range(3), [100] * 3)
+    submit_unequal_steps(cluster, [100, 100, 400])
     load_model(cluster[0], 2)
     model_path = tmp_path / "model.safetensors"
     wait_until(lambda: run_command("export", cluster[0].path, "--output", model_path, check=False).returncode == 0)
@@ -164,14 +178,11 @@ def test_difference_of_two_sums_does_not_reveal_one_matrix(create_cluster):
 
 def test_counters_do_not_advance_in_a_round_that_withholds_all_weights(create_cluster):
     """The same weights under another hash would hide the repeats of the next round."""
-    base = WEIGHTS | {"num_batches_tracked": np.array(0), "index": np.arange(3)}
+    base = TWO_MATRICES | {"num_batches_tracked": np.array(0), "index": np.arange(3)}
     cluster = create_cluster(4, weights=base, secure_aggregation=True, **SETTINGS)
     _, updates = run_round(cluster, cluster.peers)
     revert_to_initial_model(cluster, cluster.peers)
-    for peer, sample_count in zip(cluster, [40_000, 100, 100, 100], strict=True):
-        submit_weights(peer, 3, compute_update(base, peer.name, 3), sample_count)
-    cluster.wait_for_round(3)
-    entry = cluster[0].get_entry(3)
+    entry = submit_unequal_steps(cluster, [100, 100, 1, 1], base)
     assert entry["ring_scale"]["withheld_tensors"] == dict.fromkeys(base, "dominant_site")
     assert entry["model_hash"] == cluster[0].get_entry(0)["model_hash"]
     cluster[3].request("POST", "/v1/trainer/end")
