@@ -1,5 +1,6 @@
 """The set-up of child processes. This module must not import NumPy: BLAS reads its thread count on load."""
 
+import contextlib
 import ctypes
 import os
 import platform
@@ -9,6 +10,7 @@ import sys
 import threading
 import time
 import weakref
+from pathlib import Path
 from typing import Protocol
 
 SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
@@ -47,6 +49,28 @@ if hasattr(os, "register_at_fork"):
 
 def get_core_count() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def read_memory_limit_bytes(root: Path = Path("/")) -> int:
+    """Return the machine's memory, or the lowest limit of this process's cgroup and its ancestors, in cgroup v1 or v2.
+
+    A container may mount its own cgroup as the top of the hierarchy, so that the listed path is missing.
+    """
+    limits = [os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")]
+    try:
+        lines = os.fsdecode((root / "proc/self/cgroup").read_bytes()).splitlines()
+    except OSError:
+        lines = []
+    for line in lines:
+        controllers, _, name = line.partition(":")[2].partition(":")
+        if controllers and "memory" not in controllers.split(","):
+            continue
+        file_name = "memory.limit_in_bytes" if controllers else "memory.max"
+        for path in (cgroup_path := Path(name.lstrip("/")), *cgroup_path.parents):
+            # The file is missing, or says "max", without a limit.
+            with contextlib.suppress(OSError, ValueError):
+                limits.append(int((root / "sys/fs/cgroup" / controllers / path / file_name).read_text()))
+    return min(limits)
 
 
 def set_parent_death_signal(signal_number: int) -> None:

@@ -215,7 +215,6 @@ def test_finished_study_pools_a_statistic_again_after_a_contributor_was_removed(
     run_script(run_steps)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reservation grows without a check of the others")
 def test_extended_study_leaves_the_reserved_disk_space_of_another(run_script):
     async def run_steps(scenario):
         sites = scenario.operators.members
@@ -231,6 +230,10 @@ def test_extended_study_leaves_the_reserved_disk_space_of_another(run_script):
             await run_at_site(machine, propose_change(get_peer(machine), change))
         await asyncio.sleep(20)
         assert usage.used_bytes + budget.compute_available_bytes(usage, 2**50) <= reserved_bytes
+        assert budget.compute_available_bytes(budget.usages["other"], 2**50) == reserved_bytes
+        del budget.usages["other"]
+        budget.compute_available_bytes(usage, 2**50)
+        assert usage.used_bytes + usage.unused_bytes > reserved_bytes
 
     run_script(run_steps)
 

@@ -474,7 +474,7 @@ class StudyRunner:
             has_ended = state.is_finished or get_peer_state(peer) == "removed"
             if configuration != (configuration := (state.settings, len(state.members), has_ended)):
                 reservation = estimate_reservation(peer.layout, state.settings, len(state.members))
-                self._usage.reservation = Reservation() if has_ended else reservation
+                self._usage.replace_reservation(Reservation() if has_ended else reservation)
             has_work = self._has_work(peer)
             idle_at = idle_at if has_work else now
             has_lasting_work = has_work and (now > idle_at + IDLE_SECONDS / 2 or not state.is_finished)

@@ -61,7 +61,7 @@ def status_command(site_directory: Path, check: bool, no_verify: bool, as_json: 
         if status.get("studies"):
             print_studies(status["studies"])
         print_privacy(status.get("privacy"))
-        _print_agents(status["agents"])
+        _print_agents(status.get("agents", []))
         for warning in status["warnings"]:
             print_line(f"warning: {warning}")
     if check and status["warnings"]:

@@ -3,11 +3,11 @@
 import resource
 import shutil
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 
 import psutil
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.processes import read_memory_limit_bytes
 from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site
 from swarmledger.storage.capacity import estimate_peak_bytes
@@ -16,7 +16,6 @@ from swarmledger.storage.models import create_layout
 PEER_MEMORY_BYTES = 80_000_000
 INCLUDED_MODEL_BYTES = 20_000_000
 _THREADS_PER_PEER = 16
-_CGROUP_PATH = Path("/sys/fs/cgroup")
 
 
 def check_resources(sites: Sequence[Site]) -> None:
@@ -41,10 +40,7 @@ def check_resources(sites: Sequence[Site]) -> None:
 
 def _check_memory(peer_count: int, model_bytes: int) -> Iterator[str]:
     required_bytes = peer_count * (PEER_MEMORY_BYTES + 2 * max(0, model_bytes - INCLUDED_MODEL_BYTES))
-    available_bytes = psutil.virtual_memory().available
-    limit_path = _CGROUP_PATH / "memory.max"
-    if limit_path.exists() and (container_limit := limit_path.read_text().strip()).isdigit():
-        available_bytes = min(available_bytes, int(container_limit))
+    available_bytes = min(psutil.virtual_memory().available, read_memory_limit_bytes())
     if required_bytes > available_bytes:
         yield f"memory: {required_bytes / 1e9:.1f} GB needed, {available_bytes / 1e9:.1f} GB available"
 

@@ -1,8 +1,8 @@
 """The site-wide limits of memory and disk space.
 
 Each unfinished study has a reservation: the estimate of what its settings can make it use. A study is accepted only if
-its reservation fits beside the others. A study may outgrow its reservation only into disk space that nobody has
-reserved, and only up to `max_study_disk_bytes`. Beyond that, its disk is full, and the other studies continue.
+its reservation fits beside the others. A study may raise or outgrow its reservation only into disk space that
+nobody has reserved, and only up to `max_study_disk_bytes`. Beyond that, its disk is full, and the others continue.
 """
 
 import contextlib
@@ -11,6 +11,7 @@ import errno
 import math
 import os
 import shutil
+import threading
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +21,7 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.processes import read_memory_limit_bytes
 from swarmledger.site.directory import Site
 from swarmledger.storage.capacity import estimate_lifetime_bytes
 from swarmledger.storage.disk import File, LocalDisk
@@ -28,7 +30,6 @@ from swarmledger.text import format_bytes, format_list
 
 _IDLE_MEMORY_BYTES = 10 * tuning.MIB
 _DEFAULT_MEMORY_FRACTION = 0.5
-_CGROUP_LIMIT_PATH = Path("/sys/fs/cgroup/memory.max")
 
 
 class Reservation(NamedTuple):
@@ -43,10 +44,17 @@ class StudyUsage:
     device: int
     used_bytes: int
     reservation: Reservation = dataclasses.field(default_factory=Reservation)
+    granted_bytes: float = math.inf
+    """Limits the reserved disk space, while a raised `reservation` exceeds what the other studies leave."""
 
     @property
     def unused_bytes(self) -> int:
-        return max(0, self.reservation.disk_bytes - self.used_bytes)
+        return int(max(0, min(self.reservation.disk_bytes, self.granted_bytes) - self.used_bytes))
+
+    def replace_reservation(self, reservation: Reservation) -> None:
+        """`SiteBudget` grants any further disk space."""
+        self.granted_bytes = min(self.granted_bytes, self.reservation.disk_bytes)
+        self.reservation = reservation
 
 
 def estimate_reservation(layout: ModelLayout, settings: StudySettings, member_count: int) -> Reservation:
@@ -75,9 +83,12 @@ class SiteBudget:
         self.usages: dict[str, StudyUsage] = {}
         """By study name."""
         self._site = site
+        self._grant_lock = threading.Lock()
         self._max_disk_bytes = site.config.max_disk_bytes or math.inf
         self._max_study_bytes = site.config.max_study_disk_bytes or math.inf
-        self._max_memory_bytes = site.config.max_memory_bytes or int(_DEFAULT_MEMORY_FRACTION * _read_memory_bytes())
+        self._max_memory_bytes = site.config.max_memory_bytes or int(
+            _DEFAULT_MEMORY_FRACTION * read_memory_limit_bytes()
+        )
 
     def check_new_studies(self, templates: Sequence[Genesis]) -> None:
         """Refuse studies that do not fit beside the others."""
@@ -115,7 +126,10 @@ class SiteBudget:
     def compute_available_bytes(self, usage: StudyUsage, free_bytes: int) -> int:
         """Return how much of `free_bytes` on its file system a study may take."""
         usages = list(self.usages.values())
-        own_bytes = usage.unused_bytes + self._count_unreserved_bytes(usages, usage.device, free_bytes)
+        with self._grant_lock:
+            own_bytes = usage.unused_bytes + self._count_unreserved_bytes(usages, usage.device, free_bytes)
+            if usage.granted_bytes < (requested_bytes := usage.reservation.disk_bytes):
+                usage.granted_bytes = min(requested_bytes, usage.used_bytes + own_bytes)
         site_bytes = self._max_disk_bytes - sum(item.used_bytes for item in usages)
         return int(max(0, min(free_bytes, own_bytes, site_bytes, self._max_study_bytes - usage.used_bytes)))
 
@@ -152,11 +166,3 @@ class StudyDisk(LocalDisk):
         if is_new_model and self.get_free_bytes() < self._model_bytes:
             raise OSError(errno.EDQUOT, "the study has used its share of the site's disk space")
         return super().open_file(name, create=create)
-
-
-def _read_memory_bytes() -> int:
-    byte_count = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
-    # The file is missing, or says "max", without a container's limit.
-    with contextlib.suppress(OSError, ValueError):
-        return min(byte_count, int(_CGROUP_LIMIT_PATH.read_text()))
-    return byte_count
