@@ -195,3 +195,32 @@ def test_copy_over_the_site_undoes_no_revocation(site, tmp_path, has_stamp):
     assert (read_approval(site), list_valid_tokens(site)) == ("revoked", [])
     store.approve_code(CODE, None, "study")
     assert read_approval(site) == "approved"
+
+
+@pytest.mark.parametrize("has_stamp", [False, True])
+def test_copy_over_the_site_undoes_no_revocation_of_the_previous_release(site, tmp_path, has_stamp):
+    """That release deletes a token's record, and leaves no marker. Its backups have no stamp and an empty lock."""
+    tokens.create_token(site, "old", tmp_path / "old.token")
+    with site.lock():
+        start_site(site)
+    shutil.copytree(site.path, backup_path := tmp_path / "backup")
+    if not has_stamp:
+        (backup_path / "permissions.json").unlink()
+        (backup_path / "peer.lock").write_bytes(b"")
+    tokens.delete_record(*tokens.list_tokens(site))
+    start_site(site)
+    shutil.copytree(backup_path, site.path, dirs_exist_ok=True)
+    ApprovalStore(site).revoke_hash("0" * 64)
+    check_restored_permissions(site, is_restored=False, is_data_copy=True)
+    assert (list_valid_tokens(site), read_approval(site)) == ([], "suspended")
+    assert (site.path / "read.token").read_text() != (backup_path / "read.token").read_text()
+
+
+def test_deleted_lock_or_new_data_disk_suspends_nothing(site):
+    with site.lock():
+        previous_tokens = start_site(site)
+    (site.path / "peer.lock").unlink()
+    with site.lock():
+        start_site(site)
+        check_restored_permissions(site, is_restored=False, is_data_copy=True)
+    assert (read_approval(site), start_site(site)) == ("none", previous_tokens)

@@ -51,7 +51,7 @@ RESTORED_NAME = "restored"
 DELETED_NAME = "deleted"
 ABANDONED_NAME = "abandoned"
 SECURE_NAME = "secure"
-_LOCK_NAME = "peer.lock"
+LOCK_NAME = "peer.lock"
 _SEEDS_NAME = "seeds.txt"
 _FILE_NAMES = CONFIG_NAME, MEMBER_NAME, IDENTITY_KEY_NAME, API_TOKEN_NAME, READ_TOKEN_NAME, GENESIS_NAME
 
@@ -179,7 +179,7 @@ class Site:
 
     def check_output_path(self, path: Path) -> None:
         """Refuse an output file that would replace a part of this site."""
-        local_names = TOKENS_NAME, CODE_APPROVALS_NAME, AGENT_CONFIG_NAME, AGENT_LOCK_NAME, _SEEDS_NAME, _LOCK_NAME
+        local_names = TOKENS_NAME, CODE_APPROVALS_NAME, AGENT_CONFIG_NAME, AGENT_LOCK_NAME, _SEEDS_NAME, LOCK_NAME
         names = *_FILE_NAMES, DATA_NAME, PERMISSIONS_NAME, *local_names
         study_names = *names, DRAFT_NAME, SUSPENSION_NAME, RESTORED_NAME, DELETED_NAME, SECURE_NAME
         study_paths = {config_path.parent for config_path in self.root_path.glob(f"{STUDIES_NAME}/*/{CONFIG_NAME}")}
@@ -205,11 +205,11 @@ class Site:
         """Exclude other writers of this directory. The kernel holds the lock, so no crash or copy leaves it set."""
         with contextlib.ExitStack() as stack:
             try:
-                fcntl.flock(stack.enter_context(open(self.path / _LOCK_NAME, "ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.flock(stack.enter_context(open(self.path / LOCK_NAME, "ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise SwarmLedgerError(f"a peer is already running on {self.path}") from None
             except OSError as error:
-                raise SwarmLedgerError(f"cannot lock {self.path / _LOCK_NAME}: {error.strerror}") from error
+                raise SwarmLedgerError(f"cannot lock {self.path / LOCK_NAME}: {error.strerror}") from error
             yield
 
 

@@ -3,6 +3,9 @@
 SITE/permissions.json records its own inode and birth time, and each revocation replaces it. So a file that a restore
 has brought back does not match itself. During a *suspension*, only a permission with that suspension's ID is valid.
 
+A backup of release 0.5.0 lacks that file, and so leaves it intact if it is copied over the site. It has an empty
+peer.lock, to which each start of a later release gives a size of one byte.
+
 The commands that end a suspension need api.token, so the peer's start replaces that and read.token instead.
 """
 
@@ -19,11 +22,12 @@ from typing import BinaryIO
 import msgspec
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.files import SECRET_MODE, open_atomically, write_file
+from swarmledger.files import SECRET_MODE, open_atomically, sync_files, write_file
 from swarmledger.site.creation import generate_token
 from swarmledger.site.directory import (
     API_TOKEN_NAME,
     CODE_APPROVALS_NAME,
+    LOCK_NAME,
     PERMISSIONS_NAME,
     READ_TOKEN_NAME,
     TOKENS_NAME,
@@ -48,7 +52,8 @@ class _Stamp(msgspec.Struct):
     suspension_id: str | None
     has_restored_tokens: bool = False
     tokens_hash: str = ""
-    """That of the site's tokens at the last start. A change of one makes every earlier backup of this file differ."""
+    """That of the tokens and decisions at the last start. A change makes every earlier backup of this file differ."""
+    is_lock_marked: bool = False
 
 
 def read_suspension_id(root_path: Path) -> str | None:
@@ -85,16 +90,17 @@ def record_revocation(root_path: Path) -> None:
 def confirm_permissions(root_path: Path) -> None:
     """Before the peer's first start after a restore, this also keeps the site's tokens."""
     with _lock_stamp(root_path):
-        _write_stamp(root_path, _Stamp("", None))
+        _write_stamp(root_path, _Stamp("", None, is_lock_marked=_is_lock_marked(root_path)))
 
 
 def check_restored_permissions(site: Site, *, is_restored: bool, is_data_copy: bool) -> None:
-    """Call at the peer's start. `is_data_copy` counts only without a stamp, as in a directory of release 0.5.0."""
+    """Call at the peer's start. `is_data_copy` counts only if the files are from release 0.5.0."""
     with _lock_stamp(site.path):
         stored = _read_stamp(site.path)
         has_records = any(any((site.path / name).glob("*.json")) for name in (CODE_APPROVALS_NAME, TOKENS_NAME))
         has_permissions = has_records or bool(site.config.trusted_code_authors)
-        is_new_restore = is_restored or (is_data_copy and stored is None)
+        has_earlier_files = stored is None or (stored.is_lock_marked and not _is_lock_marked(site.path))
+        is_new_restore = is_restored or (is_data_copy and has_earlier_files)
         stamp = _Stamp("", secrets.token_hex(16), True) if is_new_restore else stored or _Stamp("", None)
         marker_path = site.path / _RESTORED_TOKENS_NAME
         has_restored_tokens = stamp.has_restored_tokens or marker_path.exists()
@@ -105,8 +111,12 @@ def check_restored_permissions(site: Site, *, is_restored: bool, is_data_copy: b
             if has_restored_tokens:
                 _replace_site_tokens(site)
                 marker_path.unlink(missing_ok=True)
-            if (tokens_hash := _hash_site_tokens(site)) != stamp.tokens_hash:
-                _write_stamp(site.path, _Stamp("", stamp.suspension_id, tokens_hash=tokens_hash))
+            with contextlib.suppress(OSError):
+                os.truncate(site.path / LOCK_NAME, 1)
+                sync_files([site.path / LOCK_NAME])
+            tokens_hash, is_lock_marked = _hash_permissions(site), _is_lock_marked(site.path)
+            if (tokens_hash, is_lock_marked) != (stamp.tokens_hash, stamp.is_lock_marked):
+                _write_stamp(site.path, _Stamp("", stamp.suspension_id, False, tokens_hash, is_lock_marked))
         except (SwarmLedgerError, OSError) as error:
             if is_new_restore and has_permissions:
                 raise
@@ -126,8 +136,16 @@ def _list_token_paths(site: Site) -> list[Path]:
     return [path for path in paths if path.is_file() and not path.is_symlink()]
 
 
-def _hash_site_tokens(site: Site) -> str:
-    return hashlib.sha256(b"\0".join(path.read_bytes() for path in _list_token_paths(site))).hexdigest()
+def _is_lock_marked(root_path: Path) -> bool:
+    return (path := root_path / LOCK_NAME).exists() and path.stat().st_size > 0
+
+
+def _hash_permissions(site: Site) -> str:
+    """It covers the records too, because a revocation with release 0.5.0 does not replace the stamp."""
+    parts = [path.read_bytes() for path in _list_token_paths(site)]
+    parts += map(os.fsencode, sorted(path.name for path in (site.path / TOKENS_NAME).glob("*.json")))
+    parts += (b"%d" % path.lstat().st_mtime_ns for path in sorted((site.path / CODE_APPROVALS_NAME).glob("*.json")))
+    return hashlib.sha256(b"\0".join(parts)).hexdigest()
 
 
 def _replace_site_tokens(site: Site) -> None:
