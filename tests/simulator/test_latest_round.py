@@ -140,3 +140,23 @@ def test_peer_that_was_just_cut_off_refuses_instead_of_answering_an_old_round(ma
         assert await request_latest_round(study, site) is None
 
     assert_scenario_passes(run_scenario, 5, max_group_size=max_group_size)
+
+
+def test_slow_member_of_a_bare_direct_quorum_does_not_block_the_answer(monkeypatch):
+    async def run_scenario(study):
+        async def call_slowly(rpc, destination, request, reply_type):
+            if destination in slow_keys and isinstance(request, RoundReportRequest | LatestRoundRequest):
+                await asyncio.sleep(30)
+            return await call(rpc, destination, request, reply_type)
+
+        study.is_healed = True
+        await apply_change(study, SetLifecycle("pause"))
+        await asyncio.sleep(30)
+        (leader,) = (site for site in study.sites if site.peer.replica.election.led_ballot)
+        site = next(site for site in study.sites if len(site.peer.replica.detector.online) == 4)
+        slow_keys, call = [min(site.peer.replica.detector.online.keys() - {site.key, leader.key})], Rpc.call
+        monkeypatch.setattr(Rpc, "call", call_slowly)
+        assert await request_latest_round(study, site) == study.checker.state.round
+        monkeypatch.undo()
+
+    assert_scenario_passes(run_scenario, 7, max_group_size=3)

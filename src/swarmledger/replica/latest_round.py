@@ -4,7 +4,8 @@ Heartbeats cannot show that, because a partition may have held them back at the 
 always newer than its request. So a poll requests the members' reports, and ends when a majority of the open round has
 neither accepted nor committed anything later. Of an even number, half suffice if a majority has replied. A peer without
 a direct quorum delegates the poll to a reporter, which serves all waiting requests with one poll, and hedges that with
-further reporters. Nothing is sent until a client asks for the latest round.
+further reporters. With several groups, a direct quorum may need a slow member, so it is hedged with the leader, which
+hears all members. Nothing is sent until a client asks for the latest round.
 """
 
 import dataclasses
@@ -52,6 +53,10 @@ class LatestRound:
         self._next_poll_at = 0.0
         self._unconstrained_ballot: tuple[Position, Ballot] | None = None
         """The latest ballot whose phase 1 has shown that no earlier vote of its instance can commit."""
+
+    @property
+    def _expected_seconds(self) -> float:
+        return self._detector.heartbeat_seconds / 2 + 2 * self._detector.round_trip_seconds
 
     def get_deadline(self) -> float:
         return math.inf if self._poll is None and self._next_poll is None else -math.inf
@@ -120,19 +125,27 @@ class LatestRound:
         reachable_leaders = [key for key in dict.fromkeys(leaders) if key is not None and self._has_route(key)]
         reporters = dict.fromkeys([*reachable_leaders, *self._table.reporters])
         start_times = [started_at for key, started_at in poll.delegation_times.items() if key in reporters]
-        expected_seconds = self._detector.heartbeat_seconds / 2 + 2 * self._detector.round_trip_seconds
         new_keys = [key for key in reporters if key not in poll.delegation_times and key != self._detector.key]
-        if new_keys and now > compute_hedge_time(start_times, expected_seconds):
+        if new_keys and now > compute_hedge_time(start_times, self._expected_seconds):
             poll.delegation_times[new_keys[0]] = now
         return [key for key in poll.delegation_times if key in reporters]
 
+    def _choose_coordinators(self, state: StudyState, poll: Poll, now: float) -> list[Key]:
+        """A coordinator never hedges its direct poll, so that two polls cannot keep requesting each other."""
+        coordinators = self._table.coordinators
+        may_hedge = state.members.group_count > 1 and self._detector.key not in coordinators
+        is_due = may_hedge and now > compute_hedge_time([poll.started_at], self._expected_seconds)
+        return [key for key in coordinators if is_due and key in self._table.reporters]
+
     def _send_requests(self, state: StudyState, poll: Poll, now: float) -> None:
-        request: RoundReportRequest | LatestRoundRequest = RoundReportRequest()
-        keys = [key for key in self._detector.online if key in state.members and key not in poll.reports]
-        if not self._table.counter.has_quorum:
-            request = LatestRoundRequest()
-            keys = self._choose_reporters(state, poll, now)
-        for key in keys:
+        requests: dict[Key, RoundReportRequest | LatestRoundRequest] = {}
+        if self._table.counter.has_quorum:
+            keys = (key for key in self._detector.online if key in state.members and key not in poll.reports)
+            requests |= dict.fromkeys(keys, RoundReportRequest())
+            reporters = self._choose_coordinators(state, poll, now)
+        else:
+            reporters = self._choose_reporters(state, poll, now)
+        for key, request in (requests | dict.fromkeys(reporters, LatestRoundRequest())).items():
             if key != self._detector.key and (key not in poll.calls or poll.calls[key].request != request):
                 poll.calls[key] = Call(key, request)
                 self._actions.append(poll.calls[key])
