@@ -27,6 +27,7 @@ MAX_RELATIVE_ERROR = 0.045
 _ROUNDING_MARGIN = 1.2
 # The docs promise to recognize the weight decay of this many steps without a `step_count`.
 _DEFAULT_STEP_COUNT = 1000
+_MIN_SHRUNK_ELEMENT_COUNT = 32
 
 
 class WithholdingLimits(NamedTuple):
@@ -193,7 +194,7 @@ def _may_be_decayed_vector(name: str, base: Array, values: Array, fields: Mappin
     """A statistic has no weight decay, and elements of one sign may differ only by the reported steps' rounding."""
     if re.search(r"(running_(mean|var)|moving_(mean|variance))\Z|batch_stats", name):
         return False
-    if not _is_decayed(base, values, _DEFAULT_STEP_COUNT, False):
+    if np.count_nonzero(base) < _MIN_SHRUNK_ELEMENT_COUNT or not _is_decayed(base, values, _DEFAULT_STEP_COUNT, False):
         return False
     factors = values[base != 0].astype(np.float64) / base[base != 0].astype(np.float64)
     return bool(base.min() < 0 < base.max() or np.ptp(factors) <= (fields.get("step_count") or 1) * 2.0**-23)
@@ -203,18 +204,21 @@ def _omit_shrunk_changes(changes: _Changes, base: Array, updates: Sequence[Array
     """A step that only clamps the matrix or moves it toward zero hides no other.
 
     A peer must recognize one that moves every element toward zero. It may accept a run that is clamped, or in which no
-    element moves outward to more than half of the largest step.
+    element moves outward to more than half of the largest step. A gradient can do the latter to elements of one sign.
     """
+    if base.size < _MIN_SHRUNK_ELEMENT_COUNT:
+        return changes
     old = base.astype(np.float64).ravel()
     is_certain, is_possible = np.ones((2, len(updates)), bool)
     for index, update in enumerate(updates):
         new = update.astype(np.float64).ravel()
         for before, after in ((old[run.start : run.stop], new[run.start : run.stop]) for run in runs):
             is_changed, is_inward = after != before, (after - before) * before < 0
-            is_certain[index] &= len(before) >= 32 and is_inward.all() and before.min() < 0 < before.max()
+            is_large = len(before) >= _MIN_SHRUNK_ELEMENT_COUNT
+            is_certain[index] &= is_large and is_inward.all() and before.min() < 0 < before.max()
             is_near_zero = 2 * abs(after[is_changed & ~is_inward]) <= abs(after - before).max()
             is_clamped = np.array_equal(after, before.clip(after.min(), after.max()))
-            is_possible[index] &= is_near_zero.all() or is_clamped
+            is_possible[index] &= (is_near_zero.all() and old.min() < 0 < old.max()) or is_clamped
     return changes._replace(lower=changes.lower * ~is_possible, upper=changes.upper * ~is_certain)
 
 

@@ -151,3 +151,20 @@ def test_l2_penalty_of_torch_adam_is_recognized():
         weight.grad = torch.zeros_like(weight)
         optimizer.step()
         assert is_tensor_shrunk(weight.detach().numpy(), WEIGHT), step_index
+
+
+@pytest.mark.parametrize(
+    "base",
+    [np.linspace(-1, 1, 16).reshape(4, 4), np.linspace(1, 2, 64).reshape(8, 8), np.linspace(-1, 1, 16)],
+    ids=["small_matrix", "matrix_of_one_sign", "small_vector"],
+)
+def test_checker_refuses_to_withhold_a_tensor_that_cannot_be_shrunk(create_cluster, base):
+    weights = BASE | {"other": base.astype("f4")}
+    cluster, steps = create_cluster(3, weights=weights, secure_aggregation=True, **SETTINGS), create_steps(3, 1)
+    for index, step in steps.items():
+        step["other"] = -0.01 * (np.sign(base) if base.ndim > 1 else base) * (1 if index else -1)
+    assert submit_steps(cluster, steps)["other"].all()
+    updates = [weights | {name: (weights[name] + step[name]).astype("f4") for name in step} for step in steps.values()]
+    entry, limits = cluster[0].get_entry(1), WithholdingLimits(3, 1000)
+    entry["ring_scale"]["withheld_tensors"] = {"other": "too_few_sites"}
+    assert "do not justify" in next(list_withholding_errors(entry, weights, updates, limits), "")
