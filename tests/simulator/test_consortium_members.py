@@ -9,6 +9,7 @@ from simulator.consortium.scenario import ConsortiumScenario
 from simulator.runner import run_seeds
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.records import ChangeApprovals
+from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import RemoveMember, SetLifecycle
 from swarmledger.peer.approvals import propose_change, withdraw_approval
 from swarmledger.peer.consortium_view import ConsortiumView
@@ -147,15 +148,34 @@ def test_removal_of_a_replaced_key_is_refused_because_it_would_not_exclude_the_s
     run_script(run_steps)
 
 
-@pytest.mark.xfail(strict=True, reason="format 5 has two proposals for one removal, and a site approves only one")
-def test_approvals_of_a_removal_without_a_majority_outlast_a_key_replacement(run_script):
+@pytest.mark.parametrize("is_approver_slow", [False, True])
+def test_approvals_of_a_removal_without_a_majority_outlast_a_key_replacement(run_script, is_approver_slow):
     async def run_steps(scenario):
-        member, *_, old_site = sites = scenario.operators.members
-        await start_study(scenario, sites, round_interval_seconds=30.0)
-        await request_removal(member, old_site)
-        (proposal_id,) = get_peer(member).pending.proposals
-        await replace_key(scenario, old_site)
-        assert proposal_id in get_peer(member).pending.select_approved_by(member.member.key)
+        member, *others, old_site = sites = scenario.operators.members
+        plan, new_site = await start_study(scenario, sites, min_updates=2), scenario.spares[0]
+        removal, checker = (
+            RemoveMember(new_site.member.name, new_site.member.key),
+            scenario.ledgers.by_name[NAME].checker,
+        )
+        assert await request_removal(member, old_site) is None
+        if is_approver_slow:
+            # The entry ends its approval, instead of its own approval of the consortium's removal.
+            get_peer(member).consortium._reconcile_study = lambda: asyncio.sleep(0)
+        scenario._start_site(new_site)
+        await scenario.operators.change_members(old_site, new_site)
+        await scenario._wait_until(lambda: old_site.member.key not in get_state(scenario).members, "the removal")
+        member.stop_process(loses_power=True)
+        member.start_process()
+        await scenario.operators.approve_studies(plan, new_site)
+        await scenario._wait_for_recovery()
+        await asyncio.sleep(5)
+        (proposal,) = get_state(scenario).command_state.proposals
+        assert (proposal.proposal.change, proposal.approvers) == (removal, (member.member.key,))
+        assert not get_state(scenario).command_state.deferred_removals
+        checker.approvers[hash_value(removal)] = {machine.member.key for machine in (member, *others)}
+        for machine in others:
+            assert await request_removal(machine, new_site) is None
+        await scenario._wait_until(lambda: removal.key not in get_state(scenario).members, "the study's removal")
 
     run_script(run_steps)
 

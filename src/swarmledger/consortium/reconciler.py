@@ -5,8 +5,9 @@ says what a member still gets between its removal from the consortium and that f
 """
 
 import asyncio
+import contextlib
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from swarmledger.consortium.admissions import confirm_admission_states, fetch_admission_states
@@ -312,7 +313,27 @@ class MemberReconciler(ConsortiumView):
                 approved.append(proposal)
                 proposal_count += is_new
         withdrawn = tuple(change for change in own_changes if change not in changes and self._is_obsolete(change))
+        for deferred, removal in self._list_due_removals(state):
+            withdrawn += (deferred,)
+            proposal = pending.select_proposal(removal)
+            # The operator's later request counts, and an invalid removal would be refused at its request too.
+            if not any(is_contradiction(state.settings, removal, other) for other in own_changes):
+                with contextlib.suppress(RequestError):
+                    check_proposal(peer, proposal)
+                    approved.append(proposal)
         return _PlannedCommand(ChangeApprovals(tuple(approved), withdrawn=withdrawn), errors)
+
+    def _list_due_removals(self, state: StudyState) -> Iterator[tuple[RemoveMember, RemoveMember]]:
+        """Yield each deferred removal of this site whose subject is a member again, and that of its current key."""
+        consortium = self._root.history
+        if not consortium.is_complete or self._root.key not in consortium.state.members:
+            return
+        for key, deferred in state.command_state.deferred_removals:
+            if key == self._peer.key:
+                site_keys = find_site_keys(consortium, deferred.key)
+                for member in state.members:
+                    if member.key in site_keys and member.key in consortium.state.members:
+                        yield deferred, RemoveMember(member.name, member.key)
 
     def _is_obsolete(self, change: Change) -> bool:
         """Return whether an approval of `change`, which is not planned, must end. Any other is the operator's."""

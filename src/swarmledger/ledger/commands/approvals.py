@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from swarmledger.ledger.commands.conflicts import find_incompatibility, is_contradiction
 from swarmledger.ledger.commands.context import CommandContext
 from swarmledger.ledger.commands.corrections import add_corrections, update_corrections
+from swarmledger.ledger.commands.deferred_removals import defer_approvals, prune_approvals, withdraw_approvals
 from swarmledger.ledger.commands.records import ChangeApprovals, CommandState, OpenProposal
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.governance import (
@@ -47,6 +48,7 @@ class ApprovalTable:
         self._numbers = {encode_value(item.proposal): item.number for item in state.proposals}
         self._next_number = state.next_proposal_number
         self._corrections = dict(state.corrections)
+        self._deferred_removals = state.deferred_removals
         self._compatibility_cache: dict[tuple[bytes, tuple[int, ...]], bool] = {}
         self._contradictions: dict[tuple[int, bytes], bool] = {}
 
@@ -57,6 +59,7 @@ class ApprovalTable:
             proposals=tuple(proposals),
             next_proposal_number=self._next_number,
             corrections=tuple(item for item in self._corrections.items() if item[1]),
+            deferred_removals=self._deferred_removals,
         )
 
     def change_approvals(self, key: Key, operation: ChangeApprovals) -> None:
@@ -71,11 +74,13 @@ class ApprovalTable:
         changes = [*operation.confirmed, *(proposal.change for proposal in proposals)]
         withdrawn_changes, replaced = set(map(encode_value, operation.withdrawn)), list[Proposal]()
         encoded_changes = msgspec.msgpack.encode(changes)
+        self._deferred_removals = withdraw_approvals(self._deferred_removals, key, operation.withdrawn)
         for number, proposal in self._select_approved_by(key).items():
             if number in numbers:
                 continue
             if self._is_contradicted(number, changes, encoded_changes):
                 replaced.append(proposal)
+                self._defer_approvals(proposal, {key}, changes)
                 self._remove_approvers(number, {key})
             elif withdrawn_changes and encode_value(proposal.change) in withdrawn_changes:
                 self._remove_approvers(number, {key})
@@ -98,13 +103,19 @@ class ApprovalTable:
                 self._add_approver(current[proposal_id], record.signer)
         self._renew_corrections()
 
-    def end_round(self, remaining_keys: Set[Key]) -> None:
+    def end_round(self, remaining_keys: Set[Key], applied: Collection[Change] = ()) -> None:
         """End the proposals whose subjects an entry has changed, and the approvals of all but `remaining_keys`."""
         for number, proposal in list(self._proposals.items()):
+            self._defer_approvals(proposal, self._approvers[number], applied)
             kept_keys = remaining_keys if self._is_current(proposal) else set()
             self._remove_approvers(number, self._approvers[number] - kept_keys)
+        self._deferred_removals = prune_approvals(self._deferred_removals, remaining_keys, applied)
         self._corrections = {key: items for key, items in self._corrections.items() if key in remaining_keys}
         self._renew_corrections()
+
+    def _defer_approvals(self, proposal: Proposal, keys: Set[Key], causes: Collection[Change]) -> None:
+        if self._context.rules.keeps_removal_approvals:
+            self._deferred_removals = defer_approvals(self._deferred_removals, proposal.change, keys, causes)
 
     def _is_contradicted(self, number: int, changes: Iterable[Change], encoded_changes: bytes) -> bool:
         """Most commands of a decision request the same `changes`."""

@@ -118,7 +118,7 @@ def end_round(context: CommandContext, admitted_keys: Collection[Key], applied: 
     state, members = context.command_state, context.configuration.members
     remaining_keys = members.indices.keys() - admitted_keys
     approvals, next_sequences = ApprovalTable(context), dict(state.next_sequences)
-    approvals.end_round(remaining_keys)
+    approvals.end_round(remaining_keys, [item.change for item in applied])
     if (accounts := state.privacy_accounts) and applied:
         accounts = admit_members(accounts, (item.change for item in applied if isinstance(item.change, JoinChange)))
     # A site's evaluations under a new key must supersede those under its former keys.

@@ -10,7 +10,7 @@ from swarmledger.ledger.commands.statistic_records import StatisticOperation, St
 from swarmledger.ledger.commands.study_records import StudyOperation, StudyProposal
 from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.evaluation import Evaluation
-from swarmledger.ledger.governance import Change, Correction, Proposal, SignedApprovals
+from swarmledger.ledger.governance import Change, Correction, Proposal, RemoveMember, SignedApprovals
 from swarmledger.ledger.signature_batches import verify_digests
 from swarmledger.ledger.signing import Key, SignedRecord, Signer, create_signed_digest
 
@@ -99,6 +99,10 @@ class ImportProgress(Record, frozen=True):
     proposals: tuple[Proposal, ...] = ()
 
 
+DeferredRemovals = tuple[tuple[Key, RemoveMember], ...]
+"""Each approver with its removal. See `deferred_removals.py`."""
+
+
 class CommandState(Record, frozen=True):
     """The result of all committed commands. It is a part of each checkpoint, so its order is deterministic."""
 
@@ -115,6 +119,7 @@ class CommandState(Record, frozen=True):
     published_models: PublishedModels = ()
     evaluator_changes: tuple[AppliedChange, ...] = ()
     privacy_accounts: PrivacyAccounts = ()
+    deferred_removals: DeferredRemovals = ()
 
 
 def sign_command(signer: Signer, sequence: int, operation: Operation) -> Command:
