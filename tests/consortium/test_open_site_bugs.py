@@ -93,7 +93,6 @@ def test_suspended_study_accepts_the_token_of_its_replaced_directory(create_cons
         previous_connection.request_json("GET", "/v1/status")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy's endpoint opens first, with the same token")
 def test_copy_of_a_study_directory_does_not_stop_the_study(create_consortium):
     consortium = create_consortium(1)
     study_peer, peer = consortium.create_study("tumor", **SETTINGS)[0], consortium[0]
@@ -101,7 +100,9 @@ def test_copy_of_a_study_directory_does_not_stop_the_study(create_consortium):
     shutil.copytree(study_peer.path, peer.path / "studies" / "backup", ignore=shutil.ignore_patterns("handover"))
     peer.start()
     wait_for_study_state(consortium, peer, "ready", "failed")
-    assert consortium.get_states(peer)["tumor"] == "ready"
+    assert consortium.get_states(peer) == {"backup": "failed", "tumor": "ready"}
+    assert is_token_accepted(study_peer)
+    assert any("move a copy" in warning for warning in peer.get_status()["warnings"])
 
 
 @pytest.fixture

@@ -53,7 +53,7 @@ from swarmledger.protocol.requests import (
 )
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.site import studies
-from swarmledger.site.directory import DRAFT_NAME, SUSPENSION_NAME, Site, read_genesis
+from swarmledger.site.directory import DRAFT_NAME, GENESIS_NAME, SUSPENSION_NAME, Site, read_genesis
 from swarmledger.text import format_change, format_list
 from swarmledger.transport.frames import Hello
 from swarmledger.transport.rpc import RpcError
@@ -399,6 +399,7 @@ class StudySupervisor:
 
     def _open_study(self, name: str) -> tuple[Site, StudyUsage]:
         path = self.site.studies_path / name
+        _check_directory_name(path)
         studies.update_study_config(self.site, path)
         site = Site(path)
         usage = StudyUsage(path.stat().st_dev, measure_directory_bytes(site.data_path))
@@ -421,3 +422,13 @@ class StudySupervisor:
             self._errors[name] = str(error)
         else:
             self._errors.pop(name, None)
+
+
+def _check_directory_name(path: Path) -> None:
+    """A copy has its original's tokens, so it must get no endpoint. The runner reports an unreadable genesis."""
+    try:
+        name = read_genesis(path / GENESIS_NAME).settings.name
+    except (SwarmLedgerError, OSError):
+        return
+    if name != path.name:
+        raise SwarmLedgerError(f"{path} holds the study {name!r}; give it that name, or move a copy elsewhere")
