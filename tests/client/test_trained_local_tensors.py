@@ -535,6 +535,13 @@ def test_temporary_files_of_killed_writes_are_deleted(peer):
     assert list(peer.site_directory.glob(".swarmledger-*")) == [current_path]
 
 
+def test_temporary_directory_of_a_killed_export_stops_no_trainer(peer):
+    (path := peer.site_directory / ".swarmledger-0c.tmp").mkdir()
+    os.utime(path, (0, 0))
+    train_model(create_model(), peer.site_directory, compute_loss, PATTERNS)
+    assert path.is_dir()
+
+
 class OffsetLayer(nn.Linear):
     offset = 0
 

@@ -85,3 +85,21 @@ def test_backup_without_a_token_of_a_study_fails(create_consortium, tmp_path):
         run_command("verify", backup_path := shutil.copytree(consortium[0].path, tmp_path / name))
         (token_path := backup_path / "studies" / "study" / name).unlink()
         assert str(token_path) in get_error("verify", backup_path)
+
+
+@pytest.mark.parametrize("work_directory", ["agent", "cluster/work"])
+def test_backup_with_a_link_to_the_local_tensors_of_the_agent_fails(create_cluster, tmp_path, work_directory):
+    site = create_cluster(1)[0]
+    site.wait_for_state("ready")
+    site.stop()
+    (site.path / "agent.toml").write_text(f'work_directory = "{work_directory}"\n')
+    (state_path := site.path / work_directory / "study" / "state").mkdir(parents=True)
+    (tensor_path := state_path / "local-tensors-study-key.safetensors").write_bytes(b"head")
+    for index, path in enumerate((tensor_path, state_path, site.path / work_directory)):
+        path.symlink_to(target_path := path.rename(tmp_path / f"other-disk-{index}"))
+        run_command("verify", site.path)
+        linked_path = shutil.copytree(site.path, tmp_path / f"linked-{index}", symlinks=True)
+        assert f"{linked_path / path.relative_to(site.path)} is a link to {target_path}" in get_error(
+            "verify", linked_path
+        )
+        run_command("verify", shutil.copytree(site.path, tmp_path / f"complete-{index}"))

@@ -148,3 +148,10 @@ def test_site_creates_no_directory_until_a_member_has_the_ledger(create_consorti
     assert not study[0].path.exists()
     wait_until(lambda: is_check_passed(consortium[0]), "the check")
     run_command("verify", consortium[0].path)
+
+
+def test_verify_lists_no_missing_model_of_a_deleted_study(create_consortium):
+    consortium = create_consortium(3)
+    create_deleted_study(consortium)
+    result = run_command("verify", consortium[0].path)
+    assert "tumor is valid" in result.stdout and "lacks" not in result.stdout

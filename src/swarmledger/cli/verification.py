@@ -1,11 +1,13 @@
 """`verify` and `audit`."""
 
+import contextlib
 import shlex
 from pathlib import Path
 from typing import Any
 
 import click
 
+from swarmledger.agent.config import AgentConfig, read_config
 from swarmledger.cli.options import DIRECTORY, INPUT_FILE, MODEL_PATH, OUTPUT_FILE, json_option, site_argument
 from swarmledger.cli.output import (
     format_score_rows,
@@ -219,7 +221,8 @@ def _verify_directory(site: Site, study_id: str | None) -> dict[str, Any]:
             problems.append(str(error))
         report = verify_stored_models(reader)
         file_errors, missing_file_hashes = verify_shared_files(reader)
-    problems += [*report.errors.values(), *file_errors, *find_restore_problems(site, reader.stored_key)]
+    problems += [*report.errors.values(), *file_errors]
+    problems += find_restore_problems(site, reader.stored_key, _find_work_path(site))
     if not (report.valid_hashes or report.errors or (site.path / DELETED_NAME).exists()):
         problems.append(f"{site.data_path} holds no model; `swarmledger run` downloads them from the other members")
     stored_rounds = reader.list_retained_rounds([*report.valid_hashes, *report.errors])
@@ -228,7 +231,9 @@ def _verify_directory(site: Site, study_id: str | None) -> dict[str, Any]:
         with SiteReader(site) as later_reader:
             missing_rounds = [item for item in missing_rounds if item in later_reader.history.retained.model_hashes]
     lost_rounds = reader.list_retained_rounds(set(reader.lost_hashes) - set(report.valid_hashes))
-    if lost_rounds and not (site.path / DELETED_NAME).exists():
+    if (site.path / DELETED_NAME).exists():
+        missing_rounds, missing_file_hashes = [], []
+    elif lost_rounds:
         problems.append(f"no member has the retained models of these rounds: {format_list(lost_rounds)}")
     return {
         "study_id": reader.history.state.study_id.hex(),
@@ -240,6 +245,14 @@ def _verify_directory(site: Site, study_id: str | None) -> dict[str, Any]:
         **({"missing_file_hashes": [value.hex() for value in missing_file_hashes]} if missing_file_hashes else {}),
         "problems": problems,
     }
+
+
+def _find_work_path(site: Site) -> Path:
+    """An invalid agent.toml loses no data, so it fails no backup."""
+    config = AgentConfig()
+    with contextlib.suppress(SwarmLedgerError):
+        config = read_config(site.path, None)
+    return site.path / config.work_directory
 
 
 def _verify_bundle_file(bundle_path: Path, model_path: Path | None, study_id: str | None, as_json: bool) -> None:

@@ -30,11 +30,11 @@ def record_site_path(site: Site) -> None:
             write_file(site.data_path / _SITE_PATH_NAME, os.fsencode(path), overwrite=True)
 
 
-def find_restore_problems(site: Site, stored_key: Key | None) -> list[str]:
-    """`stored_key` is the database's owner. The check of a consortium's site covers its studies."""
+def find_restore_problems(site: Site, stored_key: Key | None, work_path: Path) -> list[str]:
+    """`stored_key` is the database's owner, and `work_path` the agent's. A consortium's site covers its studies."""
     if site.config.is_consortium_study:
         return []
-    problems = _find_shared_paths(site)
+    problems = _find_shared_paths(site, work_path)
     token_names = directory.API_TOKEN_NAME, directory.READ_TOKEN_NAME
     for token_path in (path / name for path in (site.path, *list_study_paths(site)) for name in token_names):
         try:
@@ -52,11 +52,13 @@ def find_restore_problems(site: Site, stored_key: Key | None) -> list[str]:
     return problems
 
 
-def _find_shared_paths(site: Site) -> list[str]:
+def _find_shared_paths(site: Site, work_path: Path) -> list[str]:
     original_path = _read_site_path(site)
     if original_path is None or original_path == _resolve_parent(site.path):
         return []
     paths = [path for pattern in _SITE_PATTERNS for path in sorted(site.path.glob(pattern))]
+    agent_paths = {item for path in work_path.glob("*/state/local-tensor*") for item in (path, *path.parents)}
+    paths += sorted(path for path in agent_paths if site.path in path.parents)
     if os.path.realpath(original_path) == os.path.realpath(site.path):
         # Any other link to the original may be a backup that has copied only a link.
         paths = [site.path]

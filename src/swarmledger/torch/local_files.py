@@ -174,10 +174,13 @@ class LocalFiles:
         return metrics
 
     def remove_abandoned_files(self) -> None:
-        """Delete the temporary files of writes that were killed. Other processes may write to the same directory."""
+        """Delete the temporary files of writes that were killed. Other processes may write to the same directory.
+
+        A killed `export --max-shard-gb` leaves a directory of such a name, which stays.
+        """
         for directory in (self.path.parent, self.history_directory):
             for path in directory.glob(TEMPORARY_NAME_PATTERN):
-                with suppress(FileNotFoundError, PermissionError):
+                with suppress(FileNotFoundError, PermissionError, IsADirectoryError):
                     if time.time() - path.stat().st_mtime > _ABANDONED_FILE_AGE_SECONDS:
                         path.unlink()
 

@@ -1,0 +1,8 @@
+# `verify` passed a backup without the agent's local tensors
+
+- **Found by** a model acting as tester of the operator's tools.
+- **Symptom:** `site/agent` was a symbolic link to a shared file system, as for Slurm. A backup by `cp -a` passed `verify`, but had none of the trained local tensors, which no other site holds.
+- **Cause:** the [check of links](bug-verify-accepts-incomplete-backups.md) covered only the tensors in the studies' directories. The manual did not name the agent's directory either.
+- **Fix:** the check covers every `state/local-tensor*` in `work_directory`, and the directories above it.
+- **Limit:** `verify` cannot see whether a directory outside the site has a backup. The manual names those directories.
+- **Test:** `test_backup_with_a_link_to_the_local_tensors_of_the_agent_fails`.
