@@ -150,7 +150,12 @@ def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base
     is_changed = difference.any() if is_format_4 else values.tobytes() != base.tobytes()
     if run.segment is None or (values.itemsize == 2 and is_changed):
         uses_blake3 = run.segment is not None and scale.get("format_version", 3) >= 5
-        difference += _create_dither(values, 8 if run.segment is None and not is_format_2 else 4, uses_blake3)
+        max_spacing = np.inf
+        if run.segment is not None and entry.get("format_version", 2) >= 6:
+            with np.errstate(over="ignore"):
+                max_spacing = float(np.float32(4) * abs(values.astype(np.float32) - base.astype(np.float32)).max())
+        noise_bytes = 8 if run.segment is None and not is_format_2 else 4
+        difference += _create_dither(values, noise_bytes, uses_blake3, max_spacing)
     if not is_format_2:
         difference = difference.clip(-(2.0**200), 2.0**200)
     if run.segment is None:
@@ -236,11 +241,11 @@ def _apply_hadamard(values: Array) -> Array:
     return transform_columns(transform_columns(matrix.T).T).reshape(-1)
 
 
-def _create_dither(values: Array, noise_bytes: int, uses_blake3: bool) -> Array:
+def _create_dither(values: Array, noise_bytes: int, uses_blake3: bool, max_spacing: float) -> Array:
     stream = blake3(blake3(values.tobytes()).digest(16)) if uses_blake3 else hashlib.shake_128(values.tobytes())
     integers = np.frombuffer(stream.digest(noise_bytes * values.size), f"<i{noise_bytes}")
     spacings = abs(values.astype(np.float64) - np.nextafter(values, np.zeros_like(values)).astype(np.float64))
-    return np.asarray(integers * ((1 - 2.0**-16) / 256**noise_bytes) * spacings)
+    return np.asarray(integers * ((1 - 2.0**-16) / 256**noise_bytes) * np.where(spacings > max_spacing, 0, spacings))
 
 
 def _scale_difference(difference: Array, factor: float, limit: float) -> Array:

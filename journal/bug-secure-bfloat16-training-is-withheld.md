@@ -13,8 +13,18 @@
 
 **Failed attempt at the first cause.** Counting a step as at least half of the median spacing merged all these cases, but [silently lost the training of small weights](bug-secure-small-bfloat16-weights-get-noise.md), and was removed. Counting the whole dither again brings back the error of 175% beside a large column.
 
-**Still open.** The 20 sites with SGD at 1e-3 never merge the embedding, and every peer warns. A cure needs wider codes, or a dither for the changed rows only. The margin is evaluated only in rounds with 24-bit codes, so a step that decays past the limit of 16-bit codes loses one round, as with 20 sites and a column of 600 times the median.
+**Fix of the first cause, in format 6.** An element gets no dither if its spacing exceeds 4 times the largest change in its run. Every changed element keeps its dither, and so does every one that could hide a change of that size. A site whose change of an element dwarfs all that the others do in that run is as visible there as in float32. `test_sum_of_two_bfloat16_matrices_cannot_be_solved_on_their_grid` still passes.
 
-**Costs.** Such studies upload 3 bytes per element instead of 2. A round that first sets `needs_extended_codes` changes its scale.
+Twenty sites trained a bfloat16 transformer with 11 matrices for three steps of SGD. The cells are the inaccurate matrices with 16-bit and with 24-bit codes.
 
-**Tests.** `test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_too_coarse` and the test after it in `tests/merge/test_withheld_tensors.py`. `test_small_bfloat16_step_is_never_withheld` there is expected to fail.
+| Learning rate | Format 5 | Format 6 |
+|---|---|---|
+| 1e-2 | 2, 0 | 0, 0 |
+| 1e-3 | 6, 1 | 0, 0 |
+| 1e-4 | 9, 0 | 0, 0 |
+
+The further pass over a run did not show: 134 MB took 160 to 177 ms either way. Wider codes were rejected, because the rotation has only the 24 bits of float32. Dither for the changed elements alone was rejected, because it would mark the elements that one site changes.
+
+**Costs.** In format 5, such studies upload 3 bytes per element instead of 2. A round that first sets `needs_extended_codes` changes its scale.
+
+**Tests.** `test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_too_coarse` and the test after it in `tests/merge/test_withheld_tensors.py`. `test_small_bfloat16_step_is_never_withheld` there, and `test_step_far_below_the_spacing_is_accurate_or_withheld`, show the fix of format 6.

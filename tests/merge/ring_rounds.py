@@ -6,6 +6,8 @@ import msgspec
 import numpy as np
 
 from harness.reference_ring import reproduce_model
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.merge.codecs import create_codec
 from swarmledger.merge.ring import lanes
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
@@ -29,12 +31,14 @@ class RingRound:
         seed=bytes(range(32)),
         code_bits=lanes.NARROW_CODE_BITS,
         merged_encoding="int8",
+        format_version=LEDGER_FORMAT_VERSION,
     ):
         self.base, self.layout = base, create_layout(base)
         rule = "clipped_mean" if clip_distance else "mean"
-        self.codec = RingCodec(self.layout, rule, clip_distance, seed, code_bits, merged_encoding)
+        limits_dither = get_format_rules(format_version).limits_dither
+        self.codec = RingCodec(self.layout, rule, clip_distance, seed, code_bits, merged_encoding, True, limits_dither)
         self.entry = {"merge": rule, "clip_distance": clip_distance, "parent_hash": seed.hex()}
-        self.entry |= {"secure_aggregation": True, "format_version": 4, "compression": merged_encoding}
+        self.entry |= {"secure_aggregation": True, "format_version": format_version, "compression": merged_encoding}
         self.base_chunks = split_chunks(self.layout, base)
         self.updates = dict(zip(names or [f"sité-{number}" for number in range(len(updates))], updates, strict=True))
         self.chunks = {name: split_chunks(self.layout, update) for name, update in self.updates.items()}

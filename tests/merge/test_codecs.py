@@ -49,7 +49,16 @@ def encode_chunk(codec, index, chunk, base, sample_count, member_name):
 
 
 def run_round(
-    compression, base, updates, sample_counts=None, rule="mean", clip_distance=None, group_count=1, seed=SEED, widths=()
+    compression,
+    base,
+    updates,
+    sample_counts=None,
+    rule="mean",
+    clip_distance=None,
+    group_count=1,
+    seed=SEED,
+    widths=(),
+    format_version=4,
 ):
     """Return the entry, the merged tensors, and the encoded chunks of each update and then of the merged model.
 
@@ -58,13 +67,13 @@ def run_round(
     layout = create_layout(base)
     codec, base_chunks = create_codec(layout, compression, rule, clip_distance, seed), split_chunks(layout, base)
     entry = {"compression": compression, "merge": rule, "clip_distance": clip_distance, "parent_hash": seed.hex()}
-    entry["format_version"] = 4
+    entry["format_version"] = format_version
     entry["updates"], encodings, groups = [], [], {}
     for number, (update, sample_count) in enumerate(zip(updates, sample_counts or [1] * len(updates), strict=True)):
         name, group = f"sité-{number}", -number % group_count
         batch = dict(enumerate(split_chunks(layout, update))), dict(enumerate(base_chunks))
         code_bits = widths[number] if number < len(widths) else 0
-        site_codec = create_codec(layout, compression, rule, clip_distance, seed, code_bits)
+        site_codec = create_codec(layout, compression, rule, clip_distance, seed, code_bits, format_version >= 6)
         chunks, shares = zip(*site_codec.encode_chunks(*batch, sample_count, name).values(), strict=True)
         distance = math.sqrt(math.fsum(shares))
         entry["updates"].append({"member": name, "group": group, "sample_count": sample_count, "distance": distance})
@@ -139,10 +148,11 @@ def draw_round(draw):
 
 
 @pytest.mark.parametrize(("compression", "rule"), COMBINATIONS)
+@pytest.mark.parametrize("version", [4, 6])
 @seeded
 @given(inputs=draw_round(), clip_distance=st.sampled_from([0.5, 1e30]), group_count=st.integers(1, 3))
-def test_both_implementations_match_the_reference(compression, rule, inputs, clip_distance, group_count):
-    arguments = (compression, *inputs, rule, clip_distance, 1 if rule == "median" else group_count)
+def test_both_implementations_match_the_reference(compression, rule, version, inputs, clip_distance, group_count):
+    arguments = (compression, *inputs, rule, clip_distance, 1 if rule == "median" else group_count, SEED, (), version)
     entry, model, _ = run_round(*arguments)
     assert get_bytes(model) == get_bytes(merge_model(entry, *inputs[:2]))
     assert all(np.isfinite(values.astype("f8")).all() for values in model.values())

@@ -36,7 +36,9 @@ def merge_updates(encoding, base, updates, clip_distance=None):
             model, expected = ring_round.merge_updates(scale), ring_round.compute_expected_model(scale)
         else:
             rule = "clipped_mean" if clip_distance else "mean"
-            entry, model, _ = run_round(encoding, base, updates, SAMPLE_COUNTS, rule, clip_distance, 2)
+            entry, model, _ = run_round(
+                encoding, base, updates, SAMPLE_COUNTS, rule, clip_distance, 2, format_version=6
+            )
             expected = merge_model(entry, base, updates)
         assert get_bytes(model) == get_bytes(expected)
         return model

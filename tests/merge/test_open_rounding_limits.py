@@ -7,8 +7,8 @@ from tests.merge.test_codecs import run_round
 from tests.merge.test_invariants import SAMPLE_COUNTS, SHAPE, create_models, create_moments, merge_updates
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an update encodes its step, and has no flag for a zero")
-@pytest.mark.parametrize("encoding", ["int8", "int2", "secure-int8"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a masked sum has no flag for each element")
+@pytest.mark.parametrize("encoding", ["secure-int8"])
 def test_weights_that_every_site_prunes_become_zero(encoding):
     generator = np.random.default_rng(0)
     values, is_kept = generator.normal(size=SHAPE), generator.random(SHAPE) < 0.5

@@ -348,7 +348,7 @@ def create_round_with_large_column(dtype_name, large_value, sample_counts, **opt
     return RingRound({"w": base.astype(dtype)}, updates, sample_counts, **options)
 
 
-def measure_error_beyond_spacing(ring_round, scale):
+def measure_error_beyond_spacing(ring_round, scale, min_spacing=0.0):
     """Return the L2 error beyond one unit in the last place of each element, divided by the sites' weighted steps."""
     model, base = ring_round.merge_updates(scale), ring_round.base["w"]
     assert get_bytes(model) == get_bytes(ring_round.compute_expected_model(scale))
@@ -356,7 +356,7 @@ def measure_error_beyond_spacing(ring_round, scale):
     steps = [update["w"].astype(float) - base.astype(float) for update in ring_round.updates.values()]
     expected = base.astype(float) + np.average(steps, 0, counts)
     spacings = np.spacing(np.abs(expected).astype("f4")) * 2.0 ** (23 - ml_dtypes.finfo(base.dtype).nmant)
-    errors = (np.abs(model["w"].astype(float) - expected) - spacings).clip(0)
+    errors = (np.abs(model["w"].astype(float) - expected) - spacings.clip(min_spacing)).clip(0)
     return np.linalg.norm(errors) / np.average([np.linalg.norm(step) for step in steps], 0, counts)
 
 
@@ -371,7 +371,9 @@ def test_dither_of_large_elements_does_not_reach_the_other_elements(
 
 
 def test_error_bound_is_relative_to_the_steps_without_their_dither():
-    narrow, extended = (create_round_with_large_column("BF16", 9984, [100] * 3, code_bits=bits) for bits in (16, 24))
+    narrow, extended = (
+        create_round_with_large_column("BF16", 9984, [100] * 3, code_bits=bits, format_version=5) for bits in (16, 24)
+    )
     assert measure_error_beyond_spacing(narrow, narrow.choose_scale()) > 0.05
     assert find_inaccurate_matrices(narrow.choose_scale(), narrow.weigh_updates()) == ["w"]
     assert not find_inaccurate_matrices(extended.choose_scale(), extended.weigh_updates())
@@ -381,15 +383,23 @@ def test_error_bound_is_relative_to_the_steps_without_their_dither():
 @pytest.mark.parametrize("dtype_name", ["BF16", "F16"])
 @pytest.mark.parametrize(("site_count", "code_bits"), [(8, 16), (20, 16), (20, 24)])
 @pytest.mark.parametrize(("step_size", "zero_share"), [(1e-5, 0), (1e-7, 0), (1e-7, 0.9)])
-def test_step_far_below_the_spacing_is_accurate_or_withheld(dtype_name, site_count, code_bits, step_size, zero_share):
-    """Such a step changes only the weights that are nearest to zero."""
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_step_far_below_the_spacing_is_accurate_or_withheld(
+    dtype_name, site_count, code_bits, step_size, zero_share, format_version
+):
+    """Such a step changes only the weights that are nearest to zero. Format 6 withholds none."""
     generator, dtype = np.random.default_rng(0), NUMPY_DTYPES[dtype_name]
     base = (generator.normal(0, 1, (256, 64)) * (generator.random((256, 64)) >= zero_share)).astype(dtype)
     base[5, 5] = 1e-5
     values = (base.astype(float) + (base != 0) * step_size * generator.uniform(1, 2) for _ in range(site_count))
-    ring_round = RingRound({"w": base}, [{"w": item.astype(dtype)} for item in values], code_bits=code_bits)
+    ring_round = RingRound(
+        {"w": base}, [{"w": item.astype(dtype)} for item in values], code_bits=code_bits, format_version=format_version
+    )
     scale = ring_round.choose_scale()
-    if find_inaccurate_matrices(scale, ring_round.weigh_updates()):
+    if format_version == 6:
+        assert not find_inaccurate_matrices(scale, ring_round.weigh_updates())
+        assert measure_error_beyond_spacing(ring_round, scale, float(ml_dtypes.finfo(dtype).smallest_subnormal)) <= 0.05
+    elif find_inaccurate_matrices(scale, ring_round.weigh_updates()):
         assert (step_size, code_bits) != (1e-5, 24)
     else:
         assert measure_error_beyond_spacing(ring_round, scale) <= 0.05
@@ -399,9 +409,9 @@ def test_scale_of_format_3_keeps_the_dither_in_the_merged_difference(monkeypatch
     """A peer has only the noise of format 5, so the reference gets that too."""
     create_dither = reference_ring._create_dither
     monkeypatch.setattr(
-        reference_ring, "_create_dither", lambda values, size, _: create_dither(values, size, size == 4)
+        reference_ring, "_create_dither", lambda values, size, _, limit: create_dither(values, size, size == 4, limit)
     )
-    ring_round = create_round_with_large_column("BF16", 100, [100] * 3)
+    ring_round = create_round_with_large_column("BF16", 100, [100] * 3, format_version=5)
     scale = msgspec.structs.replace(ring_round.choose_scale(), format_version=3)
     assert measure_error_beyond_spacing(ring_round, scale) > 0.05
 

@@ -1,5 +1,6 @@
 """A secure round leaves a tensor unchanged, and says so, if its sum would expose a site or miss the error bound."""
 
+import contextlib
 import dataclasses
 import itertools
 import math
@@ -16,7 +17,7 @@ from swarmledger.api.warnings.training import check_withheld_tensors
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, MaskedList
 from swarmledger.masking.ring import RoundRing, check_decided_scale
-from swarmledger.merge.ring.scale import decode_scale, encode_scale
+from swarmledger.merge.ring.scale import decode_scale, encode_scale, encode_shrunk_tensors
 from swarmledger.merge.ring.vectors import measure_rounding
 from tests.ledger import builders
 from tests.merge.ring_rounds import RingRound
@@ -52,7 +53,8 @@ class SecureRound:
         self.state = state = state or study.state
         names = [state.members.get_member(key).name for key in study.keys[: len(updates)]]
         self.ring = RoundRing(state, RingRound(BASE, []).layout)
-        self.arithmetic = RingRound(BASE, updates, sample_counts, names=names, code_bits=self.ring.codec.code_bits)
+        options = {"code_bits": self.ring.codec.code_bits, "format_version": state.format_version}
+        self.arithmetic = RingRound(BASE, updates, sample_counts, names=names, **options)
         self.arithmetic.groups = dict(zip(names, map(state.members.get_group_index, study.keys), strict=False))
         headers = tuple(
             replace(study.create_update(index), matrix_distance=measure_matrix_distance(update), **profile._asdict())
@@ -229,6 +231,17 @@ def test_voter_refuses_a_scale_that_exposes_a_site_unless_it_precedes_the_upgrad
     secure_round.check_scale(replace(secure_round.scale, withheld_tensors={}, format_version=3))
 
 
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_voter_requires_from_format_6_on_that_shrunk_steps_hide_no_other(format_version):
+    secure_round = SecureRound(create_study(3, format_version=format_version), [*map(create_update, range(3))], [1] * 3)
+    first, *others = secure_round.masked_list.updates
+    shrunk = (replace(header, decayed_matrices=encode_shrunk_tensors({1})) for header in others)
+    secure_round.masked_list = replace(secure_round.masked_list, updates=(first, *shrunk))
+    refusal = pytest.raises(LedgerError, match=r"'head\.weight' would expose a site")
+    with refusal if format_version == 6 else contextlib.nullcontext():
+        secure_round.check_scale(secure_round.scale)
+
+
 def test_withheld_tensors_are_predicted_and_return_once_enough_sites_change_them():
     study = create_study(3)
     updates = [create_update(seed, head_factor=seed) for seed in range(3)]
@@ -261,7 +274,7 @@ def test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_to
     """The codes must hold the dither of the large column."""
     weight = np.random.default_rng(0).normal(0, 0.5, (16, 32)).astype(ml_dtypes.bfloat16)
     weight[:, 7] = 2.0**20
-    study, state, results = create_study(3), None, []
+    study, state, results = create_study(3, format_version=5), None, []
     with mock.patch.dict(BASE, {"body.weight": weight}):
         updates = [*map(create_update, range(3))]
         for update in updates:
@@ -277,7 +290,7 @@ def test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_to
 def test_extended_codes_remain_while_the_matrix_that_needs_them_is_unchanged(other_step_size):
     weight = np.random.default_rng(0).normal(0, 0.5, (16, 32)).astype(ml_dtypes.bfloat16)
     weight[:, 7] = 2.0**20
-    study, state = create_study(3), None
+    study, state = create_study(3, format_version=5), None
     with mock.patch.dict(BASE, {"body.weight": weight}):
         for is_trained in (True, False, False, True):
             updates = [create_update(seed, 1 if is_trained else other_step_size) for seed in range(3)]
@@ -291,7 +304,7 @@ def test_extended_codes_remain_while_the_matrix_that_needs_them_is_unchanged(oth
 def test_steps_that_vary_around_the_limit_of_narrow_codes_are_never_withheld():
     """The range of `large_value` includes the limit."""
     weight = np.random.default_rng(0).normal(0, 0.02, (16, 32)).astype(ml_dtypes.bfloat16)
-    study, code_bits = create_study(3), set()
+    study, code_bits = create_study(3, format_version=5), set()
     for large_value, large_step in itertools.product(2.0 ** np.arange(10, 20), (1, 0.85, 0.7)):
         weight[:, 7], state = large_value, None
         with mock.patch.dict(BASE, {"body.weight": weight}):
@@ -325,7 +338,6 @@ def test_small_bfloat16_weights_beside_large_ones_are_merged_within_the_error_bo
             assert np.linalg.norm(errors) <= 0.05 * np.linalg.norm(values.astype(float) - base, axis=(1, 2)).mean()
 
 
-@pytest.mark.xfail(strict=True, reason="the codes must hold the dither, and their size follows the previous round")
 @pytest.mark.parametrize("step_sizes", [[1e-7], [1e-2, 1e-5]], ids=["below_extended_codes", "below_narrow_codes"])
 def test_small_bfloat16_step_is_never_withheld(step_sizes):
     weight = np.random.default_rng(0).normal(0, 1, (16, 32)).astype(ml_dtypes.bfloat16)
@@ -337,7 +349,10 @@ def test_small_bfloat16_step_is_never_withheld(step_sizes):
             updates = [create_update(seed) | {"body.weight": values} for seed in range(20)]
             secure_round = SecureRound(study, updates, [100] * 20, state)
             state = secure_round.next_state
-    assert secure_round.scale.withheld_tensors == {}
+        assert secure_round.scale.withheld_tensors == {} and secure_round.list_unchanged_tensors() == []
+        merged = secure_round.arithmetic.merge_updates(secure_round.scale)["body.weight"].astype(float)
+    step = values.astype(float) - weight.astype(float)
+    assert estimate_relative_error(merged - weight.astype(float), step) < 0.05
 
 
 @pytest.mark.parametrize(
@@ -488,12 +503,12 @@ def test_first_round_has_narrow_codes_if_the_pending_sample_counts_allow_them(pe
 
 def test_narrow_first_scale_is_extended_if_a_later_update_needs_that():
     """The dither of the large 16-bit weights dwarfs the only other step."""
-    study, base = create_study(3), {"w": np.full((64, 64), 64, ml_dtypes.bfloat16)}
+    study, base = create_study(3, format_version=5), {"w": np.full((64, 64), 64, ml_dtypes.bfloat16)}
     base["w"][0] = 1e-3
     updates = [{"w": base["w"].copy()} for _ in range(3)]
     for update, step in zip(updates, (1e-3, 2e-3, 3e-3), strict=True):
         update["w"][0] += ml_dtypes.bfloat16(step)
-    arithmetic = RingRound(base, updates)
+    arithmetic = RingRound(base, updates, format_version=5)
     headers = [
         replace(study.create_update(index), **profile._asdict())
         for index, profile in enumerate(arithmetic.profiles.values())

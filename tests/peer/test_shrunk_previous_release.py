@@ -11,7 +11,9 @@ from tests.peer.test_sum_combinations import submit_steps
 
 @pytest.mark.slow
 def test_both_releases_commit_rounds_with_shrunk_matrices(create_cluster, old_command):  # noqa: F811
-    cluster = create_cluster(4, start=False, weights=BASE, secure_aggregation=True, **SETTINGS)
+    cluster = create_cluster(
+        4, start=False, weights=BASE, founder_command=old_command, secure_aggregation=True, **SETTINGS
+    )
     for peer in cluster[:2]:
         peer.command = old_command
     cluster.start()

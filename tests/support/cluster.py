@@ -78,8 +78,8 @@ class PeerProcess(Site):
 class Cluster(StudyDirectory):
     """The sites of one study, as a sequence of PeerProcess. `settings` are the keys of study.toml."""
 
-    def __init__(self, directory, peer_count=0, weights=None, **settings):
-        super().__init__(directory)
+    def __init__(self, directory, peer_count=0, weights=None, founder_command=COMMAND, **settings):
+        super().__init__(directory, founder_command)
         self.ports = PortReservations()
         self.peers, self._trainers = [], {}
         if peer_count:

@@ -17,7 +17,7 @@ from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits, find_i
 from swarmledger.merge.ring.lanes import EXTENDED_CODE_BITS, NARROW_CODE_BITS
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, check_range, decode_scale, encode_scale
 from swarmledger.merge.ring.segments import RingLayout
-from swarmledger.merge.ring.withholding import ExposureRule
+from swarmledger.merge.ring.withholding import ExposureRule, omit_shrunk_steps
 from swarmledger.merge.schema import SchemaError
 
 # Extended codes end only if narrow codes would be accurate for steps that are smaller by this factor.
@@ -90,6 +90,7 @@ class RoundRing:
         code_bits = EXTENDED_CODE_BITS if self._was_extended else choose_code_bits(known_counts, self._groups)
         self._exposure_rule = ExposureRule(state.contribution_rule.min_group_updates, settings.max_distance_ratio)
         self._has_row_flags = state.rules.has_row_flags
+        self._requires_shrinkage_rule = state.rules.requires_shrinkage_rule
         self._fitter = ScaleFitter(code_bits, self._groups, known_counts, self._has_row_flags)
         may_start_narrow = not (known_counts or self._was_extended) and layout.data_size >= MIN_NARROW_START_BYTES
         self._codecs = {
@@ -101,6 +102,7 @@ class RoundRing:
                 bits,
                 settings.merged_encoding,
                 self._has_row_flags,
+                state.rules.limits_dither,
             )
             for bits in {code_bits, NARROW_CODE_BITS if may_start_narrow else code_bits}
         }
@@ -139,6 +141,9 @@ class RoundRing:
             rule = self._exposure_rule
             repeated_names = self._find_repeated_matrices(masked_list.updates, updates.layout)
             reasons = rule.find_exposed_matrices(updates) | rule.find_exposed_vectors(updates)
+            if self._requires_shrinkage_rule:
+                unshrunk = omit_shrunk_steps(updates)
+                reasons |= rule.find_exposed_matrices(unshrunk) | rule.find_exposed_vectors(unshrunk)
             for name, reason in (*reasons.items(), *dict.fromkeys(repeated_names, "repeated_update").items()):
                 if name not in scale.withheld_tensors:
                     raise SchemaError(f"the sum of tensor {name!r} would expose a site ({reason}), and is not withheld")

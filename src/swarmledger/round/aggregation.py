@@ -97,7 +97,13 @@ class PlainAggregation:
         self._services = services
         self._layout = layout = services.store.files.layout
         self._create_codec = functools.partial(
-            create_codec, layout, settings.compression, settings.merge, settings.clip_distance, state.entry_hash
+            create_codec,
+            layout,
+            settings.compression,
+            settings.merge,
+            settings.clip_distance,
+            state.entry_hash,
+            marks_pruned_elements=state.rules.keeps_pruned_zeros,
         )
         self._codec = self._create_codec()
         self._narrow_code_bits = 0

@@ -264,7 +264,9 @@ class PlainSubmission(Submission):
 
         # The two functions round distances differently, and a deferred sample repeats only a part of its batch. So
         # the choice between them depends on the chunk alone.
-        special_indices = chunks.keys() & _find_special_chunks(self._layout)
+        special_indices = (chunks.keys() & _find_special_chunks(self._layout)) | self._codec.find_unbatched_chunks(
+            chunks
+        )
         arguments = encode_chunks, self._layout.chunk_count - 1, self._store_results
         self._check.compute_and_store(
             base, chunks.keys() - special_indices, *arguments, compute_natively=encode_natively

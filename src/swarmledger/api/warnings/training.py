@@ -30,7 +30,7 @@ _WITHHOLDING_CAUSES = {
     ),
     "inaccurate": (
         "no scale bounds their error by 5%; later rounds have 24-bit codes, and if this repeats, make the sites' "
-        "sample counts less unequal, or store a 16-bit matrix as float32"
+        "sample counts less unequal, or before ledger format 6 store a 16-bit matrix as float32"
     ),
 }
 

@@ -65,6 +65,12 @@ class FormatRules:
         self.has_model_drops = version >= 6
         self.limits_update_weights = version >= 6
         """A distant step is scaled down, and a dominant masked update counts less (`ledger/update_weights.py`)."""
+        self.limits_dither = version >= 6
+        """An element of a masked 16-bit matrix gets no dither if its spacing is far above the largest change."""
+        self.requires_shrinkage_rule = version >= 6
+        """Voters require that a shrunk step hides no other. Before, a leader of 0.5.0 counts it as trained."""
+        self.keeps_pruned_zeros = version >= 6
+        """A lossy encoding gives 0 for an element that every update sets to 0 (`merge/codecs/pruning.py`)."""
         self.records_study_endings = version >= 6
         """A consortium records whom its studies have removed, and which of them are abandoned."""
         self.renews_consents = version >= 6

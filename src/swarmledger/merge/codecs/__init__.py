@@ -3,7 +3,7 @@
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.codecs.interface import Codec
 from swarmledger.merge.codecs.lossless import LosslessCodec
-from swarmledger.merge.codecs.quantized import QuantizedCodec
+from swarmledger.merge.codecs.pruning import PruningCodec
 from swarmledger.merge.codecs.sizes import estimate_update_size
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.quantization import CODE_BITS, NARROW_CODE_BITS
@@ -22,6 +22,7 @@ def create_codec(
     clip_distance: float | None,
     seed: bytes,
     narrow_code_bits: int = 0,
+    marks_pruned_elements: bool = False,
 ) -> Codec:
     """Return the codec for a round's settings. `seed` is the previous entry's hash.
 
@@ -36,4 +37,4 @@ def create_codec(
         raise SwarmLedgerError(f"compression is {compression!r}, expected one of: {', '.join(COMPRESSION_NAMES)}")
     if not isinstance(rule, MeanRule):
         raise SwarmLedgerError(f"merge rule {rule_name} needs compression 'lossless', got {compression!r}")
-    return QuantizedCodec(layout, rule, compression, seed, narrow_code_bits)
+    return PruningCodec(layout, rule, compression, seed, narrow_code_bits, marks_pruned_elements)

@@ -55,6 +55,10 @@ class Codec(abc.ABC):
         """Return the model's chunk. There is no checksum: the caller verifies the result against the manifest."""
         return run_steps(self.create_decoding_steps(index, encoded, base))
 
+    def find_unbatched_chunks(self, chunks: Mapping[int, Buffer]) -> set[int]:
+        """Return the indices of an update's chunks for which `batch_encoder.py` may give other bytes."""
+        return set()
+
     @abc.abstractmethod
     def get_encoding_parameters(self, sample_count: int, member_name: str) -> EncodingParameters:
         """Return the parameters that give the bytes of `encode_chunks`."""

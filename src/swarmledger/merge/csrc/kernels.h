@@ -121,7 +121,7 @@ typedef struct {
     const Float64 *factors;
     const int8_t *signs;
     size_t run_count, lane_count;
-    int code_bits, has_row_flags, is_clipped;
+    int code_bits, has_row_flags, is_clipped, limits_dither;
 } PayloadEncoding;
 
 /* `flag_count` has the lanes at the end of a payload: the row flags, the runs' flags and the last lane. */
@@ -140,6 +140,7 @@ typedef struct {
 } PayloadDecoding;
 
 double measure_run(const uint8_t *data, Bytes base, ElementType type);
+int count_close_zeros(Bytes data, ElementType type);
 PayloadCounts count_payload_items(const PayloadEncoding *encoding);
 void encode_payload(uint8_t *payload, Float64 *figures, uint8_t *scratch, const PayloadEncoding *encoding);
 size_t get_decoding_scratch_size(PayloadCounts counts);

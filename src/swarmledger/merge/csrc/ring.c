@@ -6,6 +6,7 @@ enum { SUM_COUNT = 32 };
 #define MAX_SCALED_DIFFERENCE 0x1p30
 #define MAX_SCALED_NORM (MAX_SCALED_DIFFERENCE / 2)
 #define MAX_RELATIVE_DITHER 0x1p-8
+#define MAX_SPACING_RATIO 4
 #define DITHER_UNIT ((1 - 0x1p-16) / 0x1p32)
 
 INLINE double sum_squares(const uint8_t *data, const uint8_t *base, size_t count, ElementType type) {
@@ -42,6 +43,24 @@ MULTIVERSION static int changes_zeros(const uint8_t *data, Bytes base, ElementTy
     else if (type == F32) FIND_CHANGED_ZERO(uint32_t, Uint32);
     else FIND_CHANGED_ZERO(uint16_t, Uint16);
     return is_found;
+}
+
+#define COUNT_CLOSE_ZEROS(Bits, Unaligned)                                                                    \
+    for (size_t start = 0, size = data.size / sizeof(Bits); start < size; start += TILE_SIZE) {               \
+        const Unaligned *tile = (const Unaligned *)data.data + start;                                         \
+        Bits zero_count = 0;                                                                                  \
+        CALL_FOR_TILE(start, size, for (int i = 0; i < count; i++) zero_count += (Bits)(tile[i] << 1) == 0)   \
+        max_count = previous_count + (int)zero_count > max_count ? previous_count + (int)zero_count : max_count; \
+        previous_count = (int)zero_count;                                                                     \
+    }
+
+/* Returns the most zeros in two adjacent tiles. No block of TILE_SIZE elements has more, whatever its alignment. */
+MULTIVERSION int count_close_zeros(Bytes data, ElementType type) {
+    int max_count = 0, previous_count = 0;
+    if (type == F64) COUNT_CLOSE_ZEROS(uint64_t, Uint64)
+    else if (type == F32) COUNT_CLOSE_ZEROS(uint32_t, Uint32)
+    else COUNT_CLOSE_ZEROS(uint16_t, Uint16)
+    return max_count;
 }
 
 /* Magnitudes order like their bit patterns, and a negative value's pattern is above that of -0.0. */
@@ -102,19 +121,42 @@ INLINE void scale_differences(
     }
 }
 
+/* `key` is NULL without dither. An element whose spacing exceeds `max_spacing` gets none. */
+typedef struct {
+    const uint8_t *key;
+    float max_spacing;
+} Dither;
+
+/* `type` is BF16 or F16. Magnitudes order like their bit patterns, and an integer maximum is vectorized. */
+INLINE float find_max_change(const uint8_t *data, Bytes base, ElementType type) {
+    int32_t max_bits = 0;
+    for (size_t i = 0; i < base.size / 2; i++) {
+        float change = widen_16_bits(((const Uint16 *)data)[i], type) - widen_16_bits(((const Uint16 *)base.data)[i], type);
+        int32_t bits = BIT_CAST(float, int32_t, change) & INT32_MAX;
+        max_bits = bits > max_bits ? bits : max_bits;
+    }
+    return BIT_CAST(int32_t, float, max_bits);
+}
+
+MULTIVERSION static float compute_max_spacing(const uint8_t *data, Bytes base, ElementType type) {
+    return MAX_SPACING_RATIO * (type == BF16 ? find_max_change(data, base, BF16) : find_max_change(data, base, F16));
+}
+
 /* Handles at most TILE_SIZE elements. `type` is BF16 or F16. The gap between two of their values is exact in float32.
  *
  * Only the second loop has doubles, of which a vector holds half as many.
  */
 INLINE void scale_dithered_differences(
     Float32 *restrict values, const uint8_t *data, const uint8_t *base, const int32_t *noise, int count, double factor,
-    ElementType type
+    float max_spacing, ElementType type
 ) {
     _Alignas(64) float site_values[TILE_SIZE], base_values[TILE_SIZE], spacings[TILE_SIZE];
     for (int i = 0; i < count; i++) {
         uint32_t bits = ((const Uint16 *)data)[i], magnitude = bits & 0x7FFF;
         site_values[i] = widen_16_bits(bits, type), base_values[i] = widen_16_bits(((const Uint16 *)base)[i], type);
-        spacings[i] = widen_16_bits(magnitude, type) - widen_16_bits(magnitude - (magnitude != 0), type);
+        float spacing = widen_16_bits(magnitude, type) - widen_16_bits(magnitude - (magnitude != 0), type);
+        int32_t spacing_bits = BIT_CAST(float, int32_t, spacing);
+        spacings[i] = BIT_CAST(int32_t, float, spacing_bits & -(spacing_bits <= BIT_CAST(float, int32_t, max_spacing)));
     }
     for (int i = 0; i < count; i++)
         values[i] = (float)(((double)site_values[i] - base_values[i] + noise[i] * DITHER_UNIT * spacings[i]) * factor);
@@ -126,31 +168,30 @@ INLINE void scale_dithered_differences(
     }
 }
 
-INLINE void dither_run(
-    Float32 *values, const uint8_t *data, Bytes base, double factor, const uint8_t *noise_key, ElementType type
-) {
+INLINE void dither_run(Float32 *values, const uint8_t *data, Bytes base, double factor, Dither dither, ElementType type) {
     _Alignas(64) int32_t noise[NOISE_TILE_WORD_COUNT];
     size_t total_count = base.size / 2;
     for (size_t i = 0; i < total_count; i += TILE_SIZE) {
         size_t noise_count = total_count - i < NOISE_TILE_WORD_COUNT ? total_count - i : NOISE_TILE_WORD_COUNT;
-        if (i % NOISE_TILE_WORD_COUNT == 0) expand_noise(noise, (const Uint32 *)noise_key, (uint32_t)i, (int)noise_count);
+        if (i % NOISE_TILE_WORD_COUNT == 0) expand_noise(noise, (const Uint32 *)dither.key, (uint32_t)i, (int)noise_count);
         CALL_FOR_TILE(i, total_count, scale_dithered_differences(
-            values + i, data + 2 * i, base.data + 2 * i, noise + i % NOISE_TILE_WORD_COUNT, count, factor, type
+            values + i, data + 2 * i, base.data + 2 * i, noise + i % NOISE_TILE_WORD_COUNT, count, factor,
+            dither.max_spacing, type
         ))
     }
 }
 
-/* Returns the peak before the rounding. `noise_key` is NULL without dither. `limit` is below 2^23. */
+/* Returns the peak before the rounding. `limit` is below 2^23. */
 MULTIVERSION static float encode_run(
     Int32 *codes, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs, int limit,
-    const uint8_t *noise_key
+    Dither dither
 ) {
     size_t count = base.size / get_width(type), size = get_window_size(count);
     int32_t limit_bits = BIT_CAST(float, int32_t, (float)limit);
     Float32 *values = (Float32 *)codes;
-    if (!noise_key) DISPATCH_FLOAT(type, scale_differences, values, data, base.data, (int)count, factor);
-    else if (type == BF16) dither_run(values, data, base, factor, noise_key, BF16);
-    else dither_run(values, data, base, factor, noise_key, F16);
+    if (!dither.key) DISPATCH_FLOAT(type, scale_differences, values, data, base.data, (int)count, factor);
+    else if (type == BF16) dither_run(values, data, base, factor, dither, BF16);
+    else dither_run(values, data, base, factor, dither, F16);
     for (size_t start = 0;; start = count - size) {
         multiply_signs(values + start, signs + start, size);
         apply_hadamard(values + start, size);
@@ -234,11 +275,12 @@ void encode_payload(uint8_t *payload, Float64 *figures, uint8_t *scratch, const 
         Bytes base = {encoding->base + run.offset, run.count * get_width(type)};
         double energy = measure_run(data, base, type), factor = encoding->factors[index], peak = 0;
         RunComparison comparison = compare_rows(is_changed, data, base, run);
-        const uint8_t *noise_key = get_width(type) == 2 && energy != 0 ? digest : NULL;
-        double max_dither = noise_key ? MAX_RELATIVE_DITHER * comparison.max_magnitude : 0;
+        Dither dither = {get_width(type) == 2 && energy != 0 ? digest : NULL, INFINITY};
+        if (dither.key && encoding->limits_dither) dither.max_spacing = compute_max_spacing(data, base, type);
+        double max_dither = dither.key ? fmin(MAX_RELATIVE_DITHER * comparison.max_magnitude, dither.max_spacing) : 0;
         double norm = fmin(sqrt(energy) + max_dither * sqrt((double)run.count), MAX_DIFFERENCE);
         if (wide_count && factor >= 0) {
-            peak = encode_run(codes, data, base, type, factor, encoding->signs, limit, noise_key) / factor;
+            peak = encode_run(codes, data, base, type, factor, encoding->signs, limit, dither) / factor;
             int has_negative = comparison.has_negative || (encoding->is_clipped && comparison.has_negative_base);
             wide_codes[flag_lane + index] = changes_zeros(data, base, type) + (has_negative ? 0 : NON_NEGATIVE_UNIT);
             uint8_t key[NOISE_KEY_BYTES];
@@ -249,7 +291,7 @@ void encode_payload(uint8_t *payload, Float64 *figures, uint8_t *scratch, const 
         }
         if (!norm) peak = 0;
         else if (!(wide_count && 1 / MAX_SCALED_NORM < norm * factor && norm * factor < MAX_SCALED_NORM))
-            peak = norm * encode_run(unit_codes, data, base, type, 1 / norm, encoding->signs, limit, noise_key);
+            peak = norm * encode_run(unit_codes, data, base, type, 1 / norm, encoding->signs, limit, dither);
         figures[2 * index] = energy, figures[2 * index + 1] = peak;
         codes += run.count, row_lane += count_rows(run);
     }

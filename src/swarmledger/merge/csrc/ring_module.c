@@ -106,6 +106,17 @@ static PyObject *call_measure_runs(PyObject *module, PyObject *jobs) {
     return run_jobs(jobs, (Kernel){parse_measurement, run_measurement, build_float});
 }
 
+static int parse_run(PyObject *arguments, Job *job) {
+    Py_buffer *data = &job->buffers[0];
+    return PyArg_Parse(arguments, "(y*i)", data, &job->type) && check_arguments(is_run_valid(data, data, job->type));
+}
+
+static void run_zero_count(Job *job, void *scratch) { job->result = count_close_zeros(get_bytes(&job->buffers[0]), job->type); }
+
+static PyObject *call_count_close_zeros(PyObject *module, PyObject *jobs) {
+    return run_jobs(jobs, (Kernel){parse_run, run_zero_count, build_lane, 1 << 20});
+}
+
 static int parse_sampling(PyObject *arguments, Job *job) {
     Py_buffer *sums = &job->buffers[0], *data = &job->buffers[1], *base = &job->buffers[2], *bins = &job->buffers[3];
     return PyArg_Parse(arguments, "(w*y*y*iny*)", sums, data, base, &job->type, &job->stride, bins) &&
@@ -149,16 +160,16 @@ static int parse_encoding(PyObject *arguments, Job *job) {
     Py_buffer *factors = payload + 4, *digests = payload + 5, *signs = payload + 6, *flag_key = payload + 7;
     PayloadEncoding *encoding = &job->encoding;
     PyObject *runs;
-    int code_bits, has_row_flags, is_clipped;
+    int code_bits, has_row_flags, is_clipped, limits_dither;
     if (!PyArg_Parse(
-            arguments, "(w*w*y*y*Sy*y*y*y*ippp)", payload, figures, chunk, base, &runs, factors, digests, signs, flag_key,
-            &code_bits, &has_row_flags, &is_clipped, &job->computes_digests
+            arguments, "(w*w*y*y*Sy*y*y*y*ipppp)", payload, figures, chunk, base, &runs, factors, digests, signs, flag_key,
+            &code_bits, &has_row_flags, &is_clipped, &job->computes_digests, &limits_dither
         ))
         return 0;
     Py_ssize_t run_count = PyBytes_GET_SIZE(runs) / sizeof(MatrixRun);
     *encoding = (PayloadEncoding){
         chunk->buf, base->buf, digests->buf, flag_key->buf, (const MatrixRun *)PyBytes_AS_STRING(runs), factors->buf,
-        signs->buf, run_count, payload->len / LANE_BYTES, code_bits, has_row_flags, is_clipped,
+        signs->buf, run_count, payload->len / LANE_BYTES, code_bits, has_row_flags, is_clipped, limits_dither,
     };
     int is_valid = count_lane_fields(code_bits) && chunk->len == base->len && base->len <= INT32_MAX &&
                    figures->len == 16 * run_count && factors->len == 8 * run_count &&
@@ -303,6 +314,7 @@ static PyObject *call_decode_payloads(PyObject *module, PyObject *jobs) {
 
 PyMethodDef ring_methods[] = {
     {"measure_runs", call_measure_runs, METH_O, NULL},
+    {"count_close_zeros", call_count_close_zeros, METH_O, NULL},
     {"sample_runs", call_sample_runs, METH_O, NULL},
     {"encode_payloads", call_encode_payloads, METH_O, NULL},
     {"accumulate_payloads", call_accumulate_payloads, METH_O, NULL},

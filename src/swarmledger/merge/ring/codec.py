@@ -83,6 +83,7 @@ class RingCodec:
         code_bits: int,
         merged_encoding: str = "int8",
         has_row_flags: bool = True,
+        limits_dither: bool = False,
     ) -> None:
         rule = create_rule(rule_name, clip_distance)
         if not isinstance(rule, MeanRule):
@@ -90,6 +91,7 @@ class RingCodec:
         self.code_bits = code_bits
         self.merged_encoding = merged_encoding
         self._has_row_flags = has_row_flags
+        self._limits_dither = limits_dither
         self._layout = layout
         self._rule = rule
         self._ring_layout = get_ring_layout(layout)
@@ -145,6 +147,7 @@ class RingCodec:
                 self._has_row_flags,
                 is_clipped=weight != merged_count,
                 computes_digests=computes_digests,
+                limits_dither=self._limits_dither,
             )
         lane_sums = (native.kernels if native.is_enabled() else payloads).encode_payloads(tuple(jobs.values()))
         results = {}

@@ -36,6 +36,7 @@ class PayloadEncoding(NamedTuple):
     WITHHELD_FACTOR, its codes and flags are 0. A clipped update includes a part of the base.
 
     With `computes_digests`, `digests` is an output. Only the native kernel has that, and needs HAS_BATCH_DIGESTS.
+    `limits_dither` applies `rotation.compute_max_spacing`.
     """
 
     payload: bytearray
@@ -51,6 +52,7 @@ class PayloadEncoding(NamedTuple):
     has_row_flags: bool
     is_clipped: bool
     computes_digests: bool = False
+    limits_dither: bool = False
 
 
 class _EncodedRun(NamedTuple):
@@ -91,13 +93,15 @@ def _encode_run(
     # An unchanged run gets no dither, so that it keeps its bits.
     noise_key = digest if width == 2 and energy else b""
     max_magnitude = abs(float(rotation.view_values(data, element_type)[np.argmax(bits << 1)]))
-    max_dither = _MAX_RELATIVE_DITHER * max_magnitude if noise_key else 0.0
+    max_spacing = rotation.compute_max_spacing(run) if noise_key and job.limits_dither else math.inf
+    max_dither = min(_MAX_RELATIVE_DITHER * max_magnitude, max_spacing) if noise_key else 0.0
     norm = min(math.sqrt(energy) + max_dither * math.sqrt(count), MAX_DIFFERENCE)
     row_starts = rotation.find_row_starts(count, row_size, first_column)
     codes, row_flags, flag = np.zeros(count, np.int32), np.zeros(len(row_starts), np.int64), 0
     peak = None if norm else 0.0
     if job.payload and (factor := float(np.frombuffer(job.factors)[index])) != WITHHELD_FACTOR:
-        values, limit = rotation.rotate_difference(run, factor, job.signs, noise_key), 2 ** (job.code_bits - 1) - 1
+        values = rotation.rotate_difference(run, factor, job.signs, noise_key, max_spacing)
+        limit = 2 ** (job.code_bits - 1) - 1
         codes[:] = np.rint(values.clip(-limit, limit))
         if 1 / _MAX_SCALED_NORM < norm * factor < _MAX_SCALED_NORM:
             peak = float(np.abs(values).max()) / factor
@@ -107,5 +111,5 @@ def _encode_run(
         changes_zeros = bool((is_changed & (base_bits << 1 == 0)).any())
         flag = changes_zeros + (0 if max_bits > 1 << 8 * width - 1 else NON_NEGATIVE_UNIT)
     if peak is None:
-        peak = norm * float(np.abs(rotation.rotate_difference(run, 1 / norm, job.signs, noise_key)).max())
+        peak = norm * float(np.abs(rotation.rotate_difference(run, 1 / norm, job.signs, noise_key, max_spacing)).max())
     return _EncodedRun(energy, peak, codes, row_flags, flag)

@@ -18,6 +18,7 @@ from swarmledger.merge.validation import compute_value_limit
 
 # Keeps the float32 rotation finite. No run that fits its scale comes near it.
 MAX_SCALED_DIFFERENCE = 2.0**30
+_MAX_SPACING_RATIO = np.float32(4)
 
 
 class RunInput(NamedTuple):
@@ -78,11 +79,22 @@ def sample_runs(runs: tuple[RunSampling, ...], /) -> list[None]:
     return [None] * len(runs)
 
 
-def rotate_difference(run: RunInput, factor: float, signs: Buffer, noise_key: bytes) -> NDArray[np.float32]:
+def compute_max_spacing(run: RunInput) -> float:
+    """Return the largest spacing at which an element of a 16-bit run gets dither. It covers every changed element.
+
+    The codes must hold the dither, and that of the larger elements would leave no precision for a small step.
+    """
+    values, base = (view_values(item, run.element_type).astype(np.float32) for item in (run.data, run.base))
+    return float(_MAX_SPACING_RATIO * np.abs(values - base).max())
+
+
+def rotate_difference(
+    run: RunInput, factor: float, signs: Buffer, noise_key: bytes, max_spacing: float
+) -> NDArray[np.float32]:
     """Return `(data - base + dither) * factor`, rotated. `noise_key` is empty without dither."""
     if noise_key:
         values, base = view_values(run.data, run.element_type), view_values(run.base, run.element_type)
-        scaled = subtract_with_dither(values, base, create_matrix_noise(noise_key, len(values))) * factor
+        scaled = subtract_with_dither(values, base, create_matrix_noise(noise_key, len(values)), max_spacing) * factor
     else:
         scaled = _subtract_base(*run).clip(-MAX_DIFFERENCE, MAX_DIFFERENCE) * factor
     rotated = scaled.clip(-MAX_SCALED_DIFFERENCE, MAX_SCALED_DIFFERENCE).astype(np.float32)

@@ -9,6 +9,7 @@ have the same values in all runs. Otherwise the lanes are random, so every owner
 """
 
 import hashlib
+import math
 from collections.abc import Iterable
 from typing import Any
 
@@ -56,14 +57,18 @@ def create_matrix_noise(key: Buffer, count: int) -> NDArray[np.int32]:
     return np.frombuffer(blake3(key).digest(4 * count), "<i4")
 
 
-def subtract_with_dither(values: NDArray[Any], base: NDArray[Any], noise: NDArray[Any]) -> NDArray[np.float64]:
+def subtract_with_dither(
+    values: NDArray[Any], base: NDArray[Any], noise: NDArray[Any], max_spacing: float = math.inf
+) -> NDArray[np.float64]:
     """Return `values - base`, plus uniform dither with which each value still rounds to itself.
 
     Only a holder of `values` can compute `noise`. Without it, a sum of few sites' codes has one solution on the
     dtype's grid (journal/secure-aggregation-review.md). The noise must have more bits than the codes resolve.
+    A value whose spacing exceeds `max_spacing` gets no dither.
     """
     magnitudes = np.abs(values)
     spacings = np.subtract(magnitudes, np.nextafter(magnitudes, np.zeros_like(values)), dtype=np.float64)
+    spacings[spacings > max_spacing] = 0
     dither = noise * (_DITHER_WIDTH / 256**noise.itemsize) * spacings
     differences = np.subtract(values, base, dtype=np.float64) + dither
     return np.asarray(differences.clip(-MAX_DIFFERENCE, MAX_DIFFERENCE))

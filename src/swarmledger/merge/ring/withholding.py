@@ -72,8 +72,8 @@ class ExposureRule(NamedTuple):
         layout = updates.layout
         withheld: dict[str, WithholdingReason] = dict.fromkeys(find_inaccurate_matrices(scale, updates), "inaccurate")
         withheld |= dict.fromkeys(repeated_names, "repeated_update")
-        # A shrunk tensor needs to be hidden, but hides no other. Voters do not require this, since 0.5.0 may lead.
-        unshrunk = _omit_shrunk_steps(updates)
+        # A shrunk tensor needs to be hidden, but hides no other. Before format 6, voters do not require this.
+        unshrunk = omit_shrunk_steps(updates)
         withheld |= self.find_exposed_matrices(unshrunk) | self.find_exposed_matrices(updates)
         layer_reasons = {layer: reason for name, reason in withheld.items() if (layer := _get_layer_name(name))}
         changed_names = {layout.matrix_names[index] for index in np.flatnonzero(updates.norms.any(axis=0))}
@@ -88,7 +88,7 @@ class ExposureRule(NamedTuple):
         return withheld
 
 
-def _omit_shrunk_steps(updates: WeightedUpdates) -> WeightedUpdates:
+def omit_shrunk_steps(updates: WeightedUpdates) -> WeightedUpdates:
     is_shrunk_matrix, is_shrunk_vector = np.split(updates.is_shrunk, [len(updates.layout.matrix_names)], axis=1)
     return updates._replace(
         is_decayed=updates.is_decayed | is_shrunk_matrix,
