@@ -3,8 +3,9 @@
 In all of them, `pre_step` adds each physical batch's clipped gradients to a sum, and calls `add_noise` after the last
 batch. `add_noise` draws from `torch.normal`, with a deviation of at least `noise_multiplier * max_grad_norm`.
 
-Two classes fail that check. `DistributedPerLayerOptimizer` clips and adds noise in backward hooks. Before 1.6.0,
-`AdaClipDPOptimizer` replaces `noise_multiplier` with a larger value that omits the cost of its noised count.
+Some classes fail that check. `DistributedPerLayerOptimizer` clips and adds noise in backward hooks. Before 1.6.0,
+`AdaClipDPOptimizer` replaces `noise_multiplier` with a larger value that omits the cost of its noised count. In
+1.5.3, ghost clipping underestimates the norm of a linear layer's bias if the input is a sequence.
 """
 
 import functools
@@ -22,6 +23,7 @@ from swarmledger.text import format_list
 from swarmledger.torch.dtensors import get_class_names, get_local_tensor
 from swarmledger.torch.layer_calls import find_external_use, record_layer_calls
 from swarmledger.torch.overrides import override_attribute
+from swarmledger.torch.private_layers import watch_layer_calls
 from swarmledger.torch.tensor_access import sum_bytes
 
 _COMMON_CLASS_NAMES = frozenset(
@@ -30,6 +32,10 @@ _COMMON_CLASS_NAMES = frozenset(
         "DPPerLayerOptimizer",
         "DistributedDPOptimizer",
         "SimpleDistributedPerLayerOptimizer",
+    }
+)
+_GHOST_CLASS_NAMES = frozenset(
+    {
         "DPOptimizerFastGradientClipping",
         "DistributedDPOptimizerFastGradientClipping",
         "GradSampleModuleFastGradientClipping",
@@ -37,8 +43,9 @@ _COMMON_CLASS_NAMES = frozenset(
 )
 _CLASS_NAMES_BY_RELEASE = {
     "1.5.3": _COMMON_CLASS_NAMES,
-    "1.5.4": _COMMON_CLASS_NAMES,
+    "1.5.4": _COMMON_CLASS_NAMES | _GHOST_CLASS_NAMES,
     "1.6.0": _COMMON_CLASS_NAMES
+    | _GHOST_CLASS_NAMES
     | {
         "AdaClipDPOptimizer",
         "FSDPOptimizerFastGradientClipping",
@@ -106,10 +113,12 @@ class ClippingMeter:
     def __init__(self, module: torch.nn.Module, optimizer: Any, hooks: ExitStack) -> None:
         self._optimizer, self._sum = optimizer, ClippedSum()
         self._ghost_pass: _GhostPass | None = None
+        self._layer_problems: set[str] = set()
         method: Callable[[Callable[[], None]], None]
         if "DPOptimizerFastGradientClipping" in get_class_names(optimizer):
             _patch_ghost_loss()
             record_layer_calls(module, hooks)
+            watch_layer_calls(module, hooks, self._layer_problems)
             _ghost_meters[optimizer] = self
             hooks.callback(_ghost_meters.pop, optimizer)
             name, method = "accumulate", self._accumulate_ghost_gradients
@@ -168,6 +177,8 @@ class ClippingMeter:
         check_opacus_class(module)
         if not set(self._optimizer.params) <= set(module.trainable_parameters):
             raise create_refusal("a parameter that was frozen in make_private, because ghost clipping omits its norm")
+        if self._layer_problems:
+            raise create_refusal(min(self._layer_problems))
         if reused_name is not None:
             raise create_refusal(
                 f"a loss that uses {reused_name!r} outside the forward pass of its layer, as a tied head or a penalty "

@@ -1,0 +1,109 @@
+"""Finds a call of a layer for which ghost clipping would compute the norm of another gradient than the real one.
+
+Opacus scales each row's real gradient by a factor that follows from its own per-sample gradients. The other modes add
+up those per-sample gradients themselves, so their errors affect no bound. See journal/bug-ghost-norms-are-too-small.md.
+"""
+
+import inspect
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
+from typing import Any
+
+import torch
+
+from swarmledger.torch.dtensors import get_class_names
+
+
+def watch_layer_calls(module: torch.nn.Module, hooks: ExitStack, problems: set[str]) -> None:
+    """Until `hooks` is closed, add the description of each such call to `problems`."""
+    # Opacus differentiates a custom layer as a whole, and uses no formula for the layers inside it.
+    inner_layers = {item for layer in filter(_is_custom_layer, module.modules()) for item in list(layer.modules())[1:]}
+    for name, layer in module.named_modules():
+        if list(layer.parameters(recurse=False)) and layer not in inner_layers:
+            watcher = _LayerWatcher(f"the layer {name!r} of class {type(layer).__name__}", problems)
+            hooks.enter_context(layer.register_forward_pre_hook(watcher.check_call, with_kwargs=True))
+            hooks.enter_context(layer.register_forward_hook(watcher.record_output, prepend=True))
+            watcher.last_hook_id = hooks.enter_context(layer.register_forward_hook(watcher.check_output)).id
+
+
+class _LayerWatcher:
+    """Its hooks are methods, so that a script can pickle the module. A copy of the module gets its own `problems`."""
+
+    last_hook_id: int
+
+    def __init__(self, subject: str, problems: set[str]) -> None:
+        self._subject, self._problems = subject, problems
+        self._outputs: list[tuple[torch.Tensor, int]] = []
+
+    def check_call(self, layer: Any, arguments: Sequence[Any], options: Mapping[str, Any]) -> None:
+        self._outputs.clear()
+        if _is_trained(layer):
+            # The script may have added a hook since the last call.
+            layer._forward_hooks.move_to_end(self.last_hook_id)
+            if problem := _describe_problem(layer, arguments, options):
+                self._problems.add(f"{self._subject} {problem}")
+
+    def record_output(self, layer: torch.nn.Module, arguments: object, output: object) -> None:
+        # FSDP's own hook may cast the output.
+        if _is_trained(layer) and isinstance(output, torch.Tensor) and "FSDPModule" not in get_class_names(layer):
+            self._outputs.append((output, output._version))
+
+    def check_output(self, layer: torch.nn.Module, arguments: object, output: object) -> None:
+        if any(output is not value or value._version != version for value, version in self._outputs):
+            self._problems.add(
+                f"{self._subject} with a forward hook that changes its output, because ghost clipping omits the hook "
+                "from its norms; change the output in the calling module instead"
+            )
+        self._outputs.clear()
+
+
+def _is_trained(layer: torch.nn.Module) -> bool:
+    return layer.training and torch.is_grad_enabled() and any(item.requires_grad for item in layer.parameters())
+
+
+def _is_custom_layer(layer: torch.nn.Module) -> bool:
+    return "ft_compute_sample_grad" in vars(layer)
+
+
+def _describe_problem(layer: torch.nn.Module, arguments: Sequence[Any], options: Mapping[str, Any]) -> str | None:
+    if any(getattr(item, "scale_grad_by_freq", False) for item in layer.modules()):
+        return "with scale_grad_by_freq, which counts the indices of all records; turn that option off"
+    if _is_custom_layer(layer):
+        if names := _list_further_arguments(layer, arguments, options):
+            return (
+                f"with the argument {names[0]!r}, because ghost clipping repeats the call with only the first one; "
+                "apply that argument outside the layer"
+            )
+    elif isinstance(layer, torch.nn.modules.conv._ConvNd) and layer.padding_mode != "zeros" and _has_padding(layer):
+        return (
+            f"with padding_mode={layer.padding_mode!r}, because ghost clipping pads with zeros for its norms; "
+            "pad the input with torch.nn.functional.pad instead"
+        )
+    return None
+
+
+def _has_padding(layer: torch.nn.modules.conv._ConvNd) -> bool:
+    return any(layer._reversed_padding_repeated_twice)
+
+
+def _list_further_arguments(layer: torch.nn.Module, arguments: Sequence[Any], options: Mapping[str, Any]) -> list[str]:
+    """Return the names of the arguments after the first one that differ from their defaults."""
+    if len(arguments) == 1 and not options:
+        return []
+    parameters = inspect.signature(layer.forward).parameters
+    names = [
+        name for name, item in parameters.items() if item.kind in (item.POSITIONAL_ONLY, item.POSITIONAL_OR_KEYWORD)
+    ]
+    names += [f"args[{index}]" for index in range(len(names), len(arguments))]
+    values = dict(zip(names[1:], arguments[1:], strict=False)) | dict(options)
+    defaults = {name: item.default for name, item in parameters.items()}
+    return [name for name, value in values.items() if not _is_default(value, defaults.get(name))]
+
+
+def _is_default(value: object, default: object) -> bool:
+    """Transformers passes None for a flag whose default is False."""
+    if all(item is None or item is False for item in (value, default)):
+        return True
+    return value is default or (
+        isinstance(value, int | float | str) and type(value) is type(default) and value == default
+    )
