@@ -453,7 +453,9 @@ class SwarmCallback:
                 "evaluation_sample_count, and score the model for this site alone in on_merged_model"
             )
         if self._privacy is None:
-            self._privacy = PrivacyMonitor(self._model, self._optimizers.optimizers, self._session, self._ranks)
+            self._privacy = PrivacyMonitor(
+                self._model, self._optimizers.optimizers, self._session, self._ranks, self._dry_run
+            )
         self._privacy.start_round(min(filter(None, (plan.max_steps, self._pacer.sync_frequency)), default=None))
         return self._privacy
 

@@ -24,6 +24,8 @@ REDUCED_KEY = "swarmledger_is_reduced"
 SCHEDULED_KEY = "swarmledger_is_scheduled"
 # The rate of a checkpoint that has not followed a `StudySchedule`, until the next `advance`.
 LOADED_RATE_KEY = "swarmledger_loaded_rate"
+# Marks a group whose state only the verified steps of a study with a privacy budget have produced.
+VERIFIED_KEY = "swarmledger_is_verified"
 
 Group = dict[str, Any]
 TimedScores = Sequence[tuple[float, Mapping[str, float]]]

@@ -22,6 +22,7 @@ from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.optimization import find_optimizers
 from swarmledger.torch.private_clipping import check_opacus_class
 from swarmledger.torch.private_sampling import SampleRegistry
+from swarmledger.torch.private_state import discard_unverified_state, watch_unverified_steps
 from swarmledger.torch.private_steps import StepVerifier
 from swarmledger.torch.private_tensors import TensorChecksums
 from swarmledger.torch.ranks import RankGroup
@@ -36,12 +37,17 @@ class PrivacyMonitor:
     """Only rank 0 has a `run`. The methods that say so are collective."""
 
     def __init__(
-        self, module: torch.nn.Module, optimizers: Sequence[Optimizer], session: SharedSession, ranks: RankGroup
+        self,
+        module: torch.nn.Module,
+        optimizers: Sequence[Optimizer],
+        session: SharedSession,
+        ranks: RankGroup,
+        dry_run: bool,
     ) -> None:
         self.run: PrivacyRun | None = None
         self.step_count = 0
         """The noised steps since `start_round`."""
-        self._module, self._session, self._ranks = module, session, ranks
+        self._module, self._session, self._ranks, self._dry_run = module, session, ranks, dry_run
         self._runs: dict[tuple[float, float], PrivacyRun] = {}
         self._step_limit: int | None = None
         self._previous_step_count = self._reported_step_count = 0
@@ -59,11 +65,13 @@ class PrivacyMonitor:
         """`optimizers` are those that the callback knows of."""
         if self in _monitors:
             self._verifier.release()
+            watch_unverified_steps(self._optimizer)
             self._start_verifier(_find_private_optimizer(self._module, optimizers))
 
     def release(self) -> None:
         _monitors.discard(self)
         self._verifier.release()
+        watch_unverified_steps(self._optimizer)
         self._samples.release()
 
     def start_round(self, step_limit: int | None) -> None:
@@ -132,6 +140,8 @@ class PrivacyMonitor:
             run.prefetch_steps(step_count)
 
     def _count_step(self) -> None:
+        # A dry run reserves no step.
+        (watch_unverified_steps if self._dry_run else discard_unverified_state)(self._optimizer)
         if (session := self._session.local_session) is not None:
             # `reserve_next_step` has waited already, unless the noise multiplier has changed since.
             self.run = self._select_run(session)
