@@ -192,6 +192,22 @@ def test_reset_optimizer_steps_as_a_new_one(name):
     assert take_steps(network, optimizer) == expected_weights
 
 
+def test_reset_restores_the_state_in_parameter_groups_and_keeps_their_options():
+    class AdaptiveOptimizer(torch.optim.Optimizer):
+        """It keeps its step size in the groups, as Prodigy does."""
+
+        def __init__(self, params, learning_rate=1.0, d0=0.25, decay=0.0, scale=1.0):
+            super().__init__(params, {"lr": learning_rate, "d": d0, "k": 0, "decay": decay, "layer_scale": scale})
+
+    groups = [{"params": [torch.zeros(1)], "decay": 0.5, "layer_scale": scale} for scale in (2.0, 3.0)]
+    optimizer = AdaptiveOptimizer(groups)
+    for group in optimizer.param_groups:
+        group.update(lr=0.125, d=1e4, k=90)
+    reset_optimizer_state([optimizer])
+    values = [[group[key] for key in optimizer.defaults] for group in optimizer.param_groups]
+    assert values == [[0.125, 0.25, 0, 0.5, 2.0], [0.125, 0.25, 0, 0.5, 3.0]]
+
+
 def test_state_that_the_constructor_creates_exists_after_a_reset():
     optimizer = torch.optim.Adagrad(create_model().parameters(), initial_accumulator_value=2.0)
     (state,) = optimizer.state.values()

@@ -58,6 +58,9 @@ def reset_optimizer_state(optimizers: Iterable[Any]) -> None:
         if isinstance(optimizer, Optimizer):
             optimizer.state.clear()
     for optimizer in unwrap_optimizers(optimizers):
+        for key in _list_group_state_keys(optimizer):
+            for group in optimizer.param_groups:
+                group[key] = optimizer.defaults[key]
         signature = inspect.signature(type(optimizer))
         options = {name: value for name, value in optimizer.defaults.items() if name in signature.parameters}
         required_names = {
@@ -68,6 +71,24 @@ def reset_optimizer_state(optimizers: Iterable[Any]) -> None:
         if required_names - options.keys() == {"params"}:
             groups = [dict(group) for group in optimizer.param_groups]
             optimizer.state.update(type(optimizer)(groups, **options).state)
+
+
+def _list_group_state_keys(optimizer: Optimizer) -> list[str]:
+    """Return the keys of the groups that are state and no option, such as Prodigy's step size `d`.
+
+    Such a number has its initial value in `defaults`, is no parameter of a constructor, and is equal in all groups.
+    """
+    constructors = [vars(item)["__init__"] for item in type(optimizer).__mro__ if "__init__" in vars(item)]
+    # A constructor may have other names for the options that schedulers and scripts set.
+    option_names = {"lr", "momentum", "weight_decay"}.union(
+        *(inspect.signature(item).parameters for item in constructors)
+    )
+    return [
+        key
+        for key, value in optimizer.defaults.items()
+        if key not in option_names and type(value) in (int, float)
+        if len({repr(group.get(key)) for group in optimizer.param_groups}) == 1
+    ]
 
 
 def call_before_update(function: Callable[[], None], arguments: tuple[Any, ...], options: dict[str, Any]) -> StepCall:
