@@ -143,6 +143,20 @@ def test_successor_from_an_earlier_round_restores_its_local_tensors_once(start_f
     assert_same_state(restarted_model.state_dict(), model.state_dict())
 
 
+@pytest.mark.parametrize("has_last_update", [False, True])
+def test_successor_follows_a_revert_that_the_trainer_has_missed(start_fake_peer, peer, has_last_update):
+    """The trainer stops before round 4 commits, with or without an update for it."""
+    callback = start_trainer(model := create_model(), peer.site_directory)
+    states = train_rounds(model, callback)
+    if has_last_update:
+        callback._local_sync.store_update(4, list)
+    callback.close()
+    commit_revert(peer, 1)
+    successor, _ = found_successor(start_fake_peer, peer, 4, has_history=True)
+    start_trainer(model := create_model(), successor.site_directory).close()
+    assert_same_state(model.state_dict(), states[1])
+
+
 @pytest.mark.parametrize("event", [None, "pruning", "revert", "reset"])
 def test_successor_from_a_model_that_the_site_never_loaded_gets_its_tensors_or_raises(start_fake_peer, peer, event):
     """The trainer is absent from its update of round 3 until it loads the last model. `event` spoils that file."""

@@ -91,6 +91,19 @@ def test_successor_resets_only_a_checkpoint_of_a_dropped_round(
     assert resume_trainer(peer, load_checkpoint, is_loaded_late) == (last_kept_round == 3)
 
 
+@pytest.mark.parametrize("is_loaded_late", [False, True])
+def test_successor_resets_a_checkpoint_that_its_predecessor_has_reverted(peer, save_checkpoint, is_loaded_late):  # noqa: F811
+    model, optimizer, callback, train_step = start_trainer(peer)
+    for _ in range(2):
+        train_step()
+    callback.close()
+    load_checkpoint = save_checkpoint(model, optimizer)
+    commit_revert(peer, 1)
+    peer.become_successor(3, max_rounds=2)
+    peer.site_directory.joinpath(f"local-tensors-{hash_bytes(peer.models[0])[:16]}-site-a.reset").touch()
+    assert not resume_trainer(peer, load_checkpoint, is_loaded_late)
+
+
 def test_successor_keeps_a_checkpoint_of_a_later_round_with_the_same_model(peer, save_checkpoint):  # noqa: F811
     """An entry without updates, such as the finish of a paused study, repeats the model."""
     model, optimizer, callback, train_step = start_trainer(peer)

@@ -473,9 +473,7 @@ class SwarmCallback:
         framework, self.study_id = self.framework, study["study_id"]
         reverted_ranges, is_undone = [range(*rounds) for rounds in study["reverted_ranges"]], plan.follows_revert
         if framework.resumed_study_id is not None and framework.resumed_study_id != self.study_id:
-            is_undone |= is_dropped_round(
-                study, framework.resumed_study_id, framework.resumed_round or 0, framework.resumed_model_hash
-            )
+            is_undone |= is_dropped_round(study, framework.resumed_model_hash)
             framework.mark_foreign_checkpoints()
             framework.handle_revert(reverted_ranges)
             framework.resumed_study_id, framework.resumed_round = self.study_id, 0

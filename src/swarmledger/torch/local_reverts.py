@@ -66,15 +66,31 @@ def read_predecessor_substitute(
 
     `metadata` is that of the site's last file of the predecessor. No revert may lie between the two models.
     """
-    names = [
-        name for name in files.list_history_names(metadata) if name.startswith(format_identifier(metadata["study_id"]))
-    ]
-    rounds = [(number, path) for name in names for path, number in files.list_history_rounds(name).items()]
+    rounds = _list_study_history(files, metadata)
     model_round, path = min((item for item in rounds if item[0] > round_number), default=(0, None))
     # A file without any training may follow a reset of the tensors.
     if path is None or not 0 < _read_trained_round(path, model_round) <= round_number:
         return None
     return read_tensor_file(path, "delete it")
+
+
+def has_missed_return(files: LocalFiles, metadata: dict[str, str], model_hash: str, revert_round: int) -> bool:
+    """Return whether the site has loaded `model_hash` and then a later model, and has followed no revert since.
+
+    `metadata` is that of the site's last file of the predecessor, and `revert_round` the last revert that it follows.
+    """
+    rounds = _list_study_history(files, metadata)
+    model_rounds = [number for number, path in rounds if path.name.startswith(model_hash)]
+    last_round = max((number for number, _ in rounds), default=0)
+    return bool(model_rounds) and max(model_rounds) < last_round and revert_round <= last_round
+
+
+def _list_study_history(files: LocalFiles, metadata: dict[str, str]) -> list[tuple[int, Path]]:
+    """Return the model round and the path of each history file of the study that `metadata` names."""
+    names = [
+        name for name in files.list_history_names(metadata) if name.startswith(format_identifier(metadata["study_id"]))
+    ]
+    return [(number, path) for name in names for path, number in files.list_history_rounds(name).items()]
 
 
 def _read_trained_round(path: Path, model_round: int) -> int:

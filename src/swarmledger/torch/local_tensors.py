@@ -42,6 +42,7 @@ from swarmledger.torch.local_files import (
 )
 from swarmledger.torch.local_reverts import (
     Revert,
+    has_missed_return,
     is_training_undone,
     read_last_valid_record,
     read_predecessor_substitute,
@@ -270,10 +271,11 @@ class LocalTensorKeeper:
         metadata, predecessor = self._stored_metadata, self._study["predecessor"]
         if predecessor is None or metadata.get("study_id") != predecessor["study_id"]:
             return None
-        last_valid_round = predecessor["round"]
-        if int(metadata["round"]) <= last_valid_round or not (self._file_names or select_extra_state(metadata)):
+        last_valid_round, is_reverted = predecessor["round"], self._has_missed_predecessor_revert(metadata)
+        is_later = is_reverted or int(metadata["round"]) > last_valid_round
+        if not is_later or not (self._file_names or select_extra_state(metadata)):
             return None
-        is_undone = int(metadata.get(TRAINED_ROUND_KEY, metadata["round"])) > last_valid_round
+        is_undone = is_reverted or int(metadata.get(TRAINED_ROUND_KEY, metadata["round"])) > last_valid_round
         record = files.read_history(self._study["initial_model_hash"], metadata)
         if record is None and is_undone and int(metadata.get(_REVERT_ROUND_KEY, metadata["round"])) <= last_valid_round:
             record = read_predecessor_substitute(files, metadata, last_valid_round)
@@ -283,6 +285,13 @@ class LocalTensorKeeper:
             self._stored_metadata = record[1] | {HISTORIES_KEY: metadata.get(HISTORIES_KEY, "")}
             self._backup_path = files.path.with_suffix(".reverted-0")
         return values
+
+    def _has_missed_predecessor_revert(self, metadata: dict[str, str]) -> bool:
+        """A trainer that has stopped before a revert has undone training, although the successor's round is later."""
+        if self._files is None or int(metadata["round"]) > self._study["predecessor"]["round"]:
+            return False
+        revert_round = int(metadata.get(_REVERT_ROUND_KEY, metadata["round"]))
+        return has_missed_return(self._files, metadata, self._study["initial_model_hash"], revert_round)
 
     def confirm_round(self, local_state: LocalState, round_number: int) -> None:
         """Record that the file is current as of the last round, for a successor that continues from it."""
@@ -468,7 +477,7 @@ class LocalTensorKeeper:
             return None
         if metadata.get("study_id") != predecessor["study_id"]:
             return "it is from neither this study nor its predecessor"
-        if int(metadata["round"]) < predecessor["round"]:
+        if int(metadata["round"]) < predecessor["round"] and not self._has_missed_predecessor_revert(metadata):
             return f"it is from round {metadata['round']}, but this study continues from round {predecessor['round']}"
         return None
 

@@ -156,18 +156,19 @@ class OptimizerSet:
         groups = getattr(optimizer, "param_groups", [])
         model_round = next((group[ROUND_KEY] for group in groups if ROUND_KEY in group), _model_rounds.get(optimizer))
         if model_round is not None and model_round[0] != self.study["study_id"]:
-            is_undone = self.revert_round > 0 or is_dropped_round(self.study, *model_round)
+            is_undone = self.revert_round > 0 or is_dropped_round(self.study, model_round[2])
         else:
             is_undone = self.revert_round > 0 and all(group.get(REVERT_KEY, 0) < self.revert_round for group in groups)
         return is_undone and _has_trained_state(optimizer)
 
 
-def is_dropped_round(study: Mapping[str, Any], study_id: str, round_number: int, model_hash: str | None) -> bool:
-    """Return whether `study` is a successor whose initial model is not known to contain that round of another study."""
-    # An entry without updates, such as the finish of a paused study, repeats the model in a later round.
-    if (predecessor := study["predecessor"]) is None or model_hash == study["initial_model_hash"]:
-        return False
-    return bool(study_id != predecessor["study_id"] or round_number > predecessor["round"])
+def is_dropped_round(study: Mapping[str, Any], model_hash: str | None) -> bool:
+    """Return whether `study` is a successor whose initial model is not known to contain another study's `model_hash`.
+
+    Round numbers cannot show that: a revert in the predecessor may have undone an earlier round, and an entry without
+    updates repeats the model in a later one.
+    """
+    return study["predecessor"] is not None and model_hash != study["initial_model_hash"]
 
 
 def _add_model_round(optimizer: Optimizer, state_dict: dict[str, Any]) -> None:
