@@ -5,8 +5,9 @@ import shutil
 
 import pytest
 
+from swarmledger import Client
 from swarmledger.storage.identity import STAMP_NAMES
-from tests.support.cluster import run_command, wait_until
+from tests.support.cluster import run_command, run_json_command, wait_until
 from tests.support.faults import get_refusal
 
 pytestmark = pytest.mark.slow
@@ -115,10 +116,29 @@ def test_scores_are_unconfirmed_after_a_block_level_rollback_and_a_reboot(create
     peer.start()
     wait_until(peer.get_status)
     assert not peer.request("GET", "/v1/rounds/0/evaluations")["is_confirmed"]
+    client = Client(peer.path)
+    assert not (client.get_evaluations(0).is_confirmed or client.get_evaluator_scores(0).is_confirmed)
     assert peer.request("GET", "/v1/dashboard")["may_lack_scores"]
     for member in cluster[1:]:
         run_command("confirm-disk", member.path)
         member.start()
     wait_until(lambda: peer.request("GET", "/v1/rounds/0/evaluations")["is_confirmed"])
+    assert client.get_evaluations(0).is_confirmed
     assert not peer.request("GET", "/v1/dashboard")["may_lack_scores"]
     assert list_scores(peer) == [0.1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk does not record whether its peer has caught up")
+def test_report_of_a_site_that_has_missed_a_correction_has_a_note(create_study):
+    cluster = create_study(3, start=False, round_interval_seconds=600)
+    cluster.start()
+    put_score(cluster[0], 0.99)
+    wait_until(lambda: list_scores(cluster[2]))
+    cluster[2].kill()
+    put_score(cluster[0], 0.1)
+    for member in cluster[:2]:
+        member.kill()
+    cluster[2].start()
+    wait_until(cluster[2].get_status)
+    report = run_json_command("report", cluster[2].path)
+    assert any("outdated" in note for note in report["notes"]) or 0.1 in [item["value"] for item in report["scores"]]

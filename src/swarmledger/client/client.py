@@ -47,6 +47,12 @@ _UNCOMMITTED_CODES = frozenset({"not_committed", "recovering", "no_quorum"})
 Status = dict[str, Any]
 
 
+class Scores(list[dict[str, Any]]):
+    """They may be outdated unless `is_confirmed`, which means that the peer has caught up since its start."""
+
+    is_confirmed: bool
+
+
 class Client:
     """Connects to the peer of `site_directory`, or without it to SWARMLEDGER_URL with SWARMLEDGER_TOKEN_FILE.
 
@@ -157,14 +163,13 @@ class Client:
         """
         self._send_evaluation(f"/v1/rounds/{round_number}", create_evaluation(metrics, sample_count), timeout_seconds)
 
-    def get_evaluations(self, round_number: int) -> list[dict[str, Any]]:
+    def get_evaluations(self, round_number: int) -> Scores:
         """Return the `member`, `sample_count` and `metrics` of every member's score of a round's model."""
-        return list(self._connection.request_json("GET", f"/v1/rounds/{round_number}/evaluations")["evaluations"])
+        return self._fetch_scores(round_number, "evaluations")
 
-    def get_evaluator_scores(self, round_number: int) -> list[dict[str, Any]]:
+    def get_evaluator_scores(self, round_number: int) -> Scores:
         """Return the evaluators' scores of the model of `round_number`, with the fields of `get_evaluations`."""
-        document = self._connection.request_json("GET", f"/v1/rounds/{round_number}/evaluations")
-        return list(document.get("evaluator_scores", ()))
+        return self._fetch_scores(round_number, "evaluator_scores")
 
     def list_published_models(self) -> list[dict[str, Any]]:
         """Return the `name`, `model_hash`, `publisher`, `is_retracted` and `evaluations` of each published model."""
@@ -297,6 +302,17 @@ class Client:
             task.round,
             "has no max_rounds" if task.max_rounds is None else f"runs until round {task.max_rounds}",
         )
+
+    def _fetch_scores(self, round_number: int, field_name: str) -> Scores:
+        document = self._connection.request_json("GET", f"/v1/rounds/{round_number}/evaluations")
+        scores = Scores(document.get(field_name, ()))
+        scores.is_confirmed = document["is_confirmed"]
+        if not scores.is_confirmed:
+            logger.warning(
+                "the scores of round %d may be outdated: the peer has not caught up with a majority since its start",
+                round_number,
+            )
+        return scores
 
     def _send_evaluation(self, model_path: str, evaluation: dict[str, Any], timeout_seconds: float | None) -> None:
         backoff = Backoff(timeout_seconds)
