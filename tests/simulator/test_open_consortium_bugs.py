@@ -116,7 +116,6 @@ def test_study_commits_after_its_approvers_were_restored_in_turn_before_the_foun
     run_script(run_steps)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="min_first_updates still counts the removed founder")
 def test_secure_sweep_merges_after_a_founder_has_left_before_its_first_sum(run_script):
     async def run_steps(scenario):
         *_, leaver = sites = scenario.operators.members

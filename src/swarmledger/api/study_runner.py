@@ -12,7 +12,7 @@ import functools
 import logging
 import math
 import os
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 from aiohttp import web
@@ -35,6 +35,7 @@ from swarmledger.consortium.first_sums import (
     is_or_becomes_secure,
     read_first_sum,
 )
+from swarmledger.consortium.missing_founders import RelatedStudy
 from swarmledger.consortium.reconciler import MemberReconciler
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import encode_json, sync_directory, write_file
@@ -87,13 +88,14 @@ class StudyRunner:
         budget: SiteBudget,
         usage: StudyUsage,
         find_history: Callable[[str], History | None],
+        read_related: Callable[[Genesis], Awaitable[list[RelatedStudy]]],
     ) -> None:
         """This reads the study's files, and opens its endpoint until `stop`."""
         self.site, self.name = site, site.path.name
         self.peer: Peer | None = None
         self.deleted_ledger: DeletedLedger | None = None
         """Set once a deleted study's database has been read."""
-        self._find_history = find_history
+        self._find_history, self._read_related = find_history, read_related
         self._host, self._root, self._budget, self._usage = host, root, budget, usage
         self._summary = _read_suspension(site) or StudySummary(None, "proposed")
         self._is_suspended = self._summary.study_id is not None
@@ -116,6 +118,8 @@ class StudyRunner:
         self._broadcast_at = -math.inf
         self._model_source: StudyRunner | None = None
         self._scored_position = 0, -1
+        self._stored_first_sum: FirstSum | None = None
+        """Read since the peer last ran."""
         self._changed = Signal()
         self._stack = contextlib.ExitStack()
         self.endpoint = self._stack.enter_context(host.api_listener.open_endpoint(site, self._wait_for_peer))
@@ -195,6 +199,16 @@ class StudyRunner:
         except TimeoutError:
             message = f"the study {self.name!r} has the same initial model, and its disk does not respond"
             raise RequestError("recovering", message) from None
+
+    async def describe_related_study(self) -> RelatedStudy:
+        if (peer := self.peer) is None:
+            if not self._is_founded or not (self._is_suspended or self._has_ended):
+                return RelatedStudy(FirstSum(self.name, is_secure=True, keys=None), None, not self._is_founded)
+            self._stored_first_sum = self._stored_first_sum or await self.read_first_sum()
+            return RelatedStudy(self._stored_first_sum, None, is_current=True)
+        quorum, state = peer.replica.quorum, peer.history.state
+        is_current = state.is_finished or has_left_study(peer) or (quorum.has_quorum and quorum.is_current)
+        return RelatedStudy(describe_first_sum(peer.history, state), state, is_current)
 
     def get_summary(self) -> StudySummary:
         summary = self._get_own_summary()
@@ -371,7 +385,7 @@ class StudyRunner:
             peer.check_secure_switch = functools.partial(
                 check_late_secure_aggregation, site, peer.history, self._find_history
             )
-            reconciler = MemberReconciler(root, peer, self.find_study)
+            reconciler = MemberReconciler(root, peer, self.find_study, self._read_related)
             if not peer.history.genesis.settings.secure_aggregation:
                 peer.tasks.start_task(self._record_secure_switch(peer))
             if is_restored:
@@ -392,7 +406,7 @@ class StudyRunner:
                     )
                 finally:
                     self._summary.committed_round = peer.history.state.round
-                    self.peer = self._reconciler = None
+                    self.peer = self._reconciler = self._stored_first_sum = None
         self._usage.reservation = Reservation()
         await asyncio.to_thread(self._write_suspension)
         logger.info("suspended until a request arrives")

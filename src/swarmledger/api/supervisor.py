@@ -30,14 +30,16 @@ from swarmledger.consortium.consent import (
 from swarmledger.consortium.deleted_ledgers import is_ledger_lost
 from swarmledger.consortium.drafts import DraftStore
 from swarmledger.consortium.extensions import Invitee, list_pending_invitees, set_extension_approval
-from swarmledger.consortium.first_sums import FirstSum, read_first_sum
+from swarmledger.consortium.first_sums import FirstSum, list_related_paths, read_first_sum
 from swarmledger.consortium.founding import Draft, create_study_genesis
 from swarmledger.consortium.invitations import InvitationHandler
+from swarmledger.consortium.missing_founders import RelatedStudy
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import TEMPORARY_NAME_PATTERN
 from swarmledger.ledger.commands.studies import compute_deletion_id, find_proposal, iterate_studies
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Key
@@ -80,6 +82,8 @@ class StudySupervisor:
         self._founded_names: set[str] = set()
         self._lost_names: set[str] = set()
         """The deleted studies without a directory here whose ledgers no other member has."""
+        self._related_paths: dict[bytes, tuple[list[StudyRunner], list[Path]]] = {}
+        """The directories with each initial model, and the runners at the time of that search."""
         self._changed = Signal()
 
     @contextlib.asynccontextmanager
@@ -240,6 +244,25 @@ class StudySupervisor:
         runner = self.runners.get(path.name)
         return await (runner.read_first_sum() if runner else asyncio.to_thread(read_first_sum, path))
 
+    async def _read_related_studies(self, genesis: Genesis) -> list[RelatedStudy]:
+        """A study of this site's ledger that has no directory yet may be one of them."""
+        unknown = RelatedStudy(FirstSum("", is_secure=True, keys=None), None, is_current=False)
+        for proposal, _, study in iterate_studies(get_catalog(self.root)):
+            is_missing = study.study_id and not study.is_deleted and study.name not in self._founded_names
+            if is_missing and self._is_participant(proposal, study):
+                return [unknown]
+        # Each study of a sweep asks repeatedly, and the search reads every genesis.
+        current_runners, cached = list(self.runners.values()), self._related_paths.get(genesis.model_hash)
+        if cached is None or cached[0] != current_runners:
+            template = msgspec.structs.replace(genesis, settings=msgspec.structs.replace(genesis.settings, name=""))
+            try:
+                cached = current_runners, await asyncio.to_thread(list_related_paths, self.site, [template])
+            except (SwarmLedgerError, OSError):
+                return [unknown]
+            self._related_paths[genesis.model_hash] = cached
+        runners = [self.runners.get(path.name) for path in cached[1] if path.name != genesis.settings.name]
+        return [await runner.describe_related_study() if runner else unknown for runner in runners]
+
     async def _serve_request(self, source: Key, request: ConsortiumRequest) -> object:
         if isinstance(request, DraftRequest):
             return await self.drafts.serve_draft(source, request)
@@ -394,7 +417,9 @@ class StudySupervisor:
                 return
             await self._stop_study(name)
         site, usage = await asyncio.to_thread(self._open_study, name)
-        self.runners[name] = StudyRunner(site, self._host, self.root, self._budget, usage, self._find_history)
+        self.runners[name] = StudyRunner(
+            site, self._host, self.root, self._budget, usage, self._find_history, self._read_related_studies
+        )
         self._budget.usages[name] = usage
 
     def _open_study(self, name: str) -> tuple[Site, StudyUsage]:

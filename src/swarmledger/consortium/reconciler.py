@@ -7,7 +7,8 @@ says what a member still gets between its removal from the consortium and that f
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Awaitable, Callable, Iterator
 from typing import Any, NamedTuple
 
 from swarmledger.consortium.admissions import confirm_admission_states, fetch_admission_states
@@ -18,12 +19,20 @@ from swarmledger.consortium.membership import (
     list_removed_members,
     opens_second_account,
 )
+from swarmledger.consortium.missing_founders import (
+    FounderAction,
+    RelatedStudy,
+    create_lowering,
+    lacks_founder,
+    select_action,
+)
 from swarmledger.consortium.study_endings import EndingReporter
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.approvals import has_capacity
 from swarmledger.ledger.commands.conflicts import is_contradiction
 from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.commands.study_records import RecordFinish, StudyProposal
+from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
@@ -47,6 +56,7 @@ from swarmledger.protocol.requests import AdmissionState
 from swarmledger.text import format_list
 
 _POLL_SECONDS = 0.5
+_FOUNDER_CHECK_SECONDS = 5.0
 _MAX_SEED_COUNT = 8
 
 
@@ -61,7 +71,13 @@ def _has_exclusion(study_index: int, states: bytes) -> bool:
 
 
 class MemberReconciler(ConsortiumView):
-    def __init__(self, root: Peer, peer: Peer, find_study: Callable[[], tuple[StudyProposal, int] | None]) -> None:
+    def __init__(
+        self,
+        root: Peer,
+        peer: Peer,
+        find_study: Callable[[], tuple[StudyProposal, int] | None],
+        read_related: Callable[[Genesis], Awaitable[list[RelatedStudy]]],
+    ) -> None:
         """`find_study` returns the study's proposal and its index in that, unless `root` is still catching up.
 
         Create it before `peer` handles its first request.
@@ -71,6 +87,10 @@ class MemberReconciler(ConsortiumView):
         self._root = root
         self._peer = peer
         self._find_study = find_study
+        self._read_related = read_related
+        self._founder_action = FounderAction.WAIT
+        """It applies while the study lacks a founder, and follows from the site's other ledgers too."""
+        self._founder_checked_at = -math.inf
         self._endings = EndingReporter(root, peer, find_study)
         self._removal_rounds = {member.key: 0 for member in list_removed_members(root.history, peer.history)}
         """The study's open round when this peer learned of each removal from the consortium, or 0 before its start."""
@@ -156,15 +176,19 @@ class MemberReconciler(ConsortiumView):
                 dict(root.removal_readiness.acceptance_times),
             )
 
+        def is_due() -> bool:
+            is_founder_check_due = root.now > self._founder_checked_at + _FOUNDER_CHECK_SECONDS
+            if is_founder_check_due and lacks_founder(peer.history):
+                return True
+            return get_version() != handled_version or bool(self._outdated_names)
+
         def needs_poll() -> bool:
-            return (
-                not peer.replica.idleness.is_sleeping or get_version() != handled_version or bool(self._outdated_names)
-            )
+            return not peer.replica.idleness.is_sleeping or is_due()
 
         peer.tasks.start_task(self._detect_exclusion())
         while True:
-            if (version := get_version()) != handled_version or self._outdated_names:
-                removed = self._record_removals()
+            if is_due():
+                version, removed = get_version(), self._record_removals()
                 if peer.history.state.is_finished and removed != disconnected_members:
                     disconnected_members = removed
                     peer.links.refresh_authorization()
@@ -207,11 +231,12 @@ class MemberReconciler(ConsortiumView):
                 f"the admission of {format_list(self._outdated_names)} waits until that site is online with a release "
                 "after 0.5.0, or a majority of the members runs one; it could otherwise spend its privacy budget twice"
             )
-        if state.needs_first_updates and state.is_training and len(state.members) < state.min_updates:
+        is_stalled = state.needs_first_updates and state.is_training and len(state.members) < state.min_updates
+        if is_stalled and self._founder_action is not FounderAction.LOWER:
             return (
-                f"the first merge needs all {state.min_updates} founders, and one has left; its new key can approve "
-                "the study, or a majority can run `swarmledger study set STUDY_DIR min_first_updates=` if no other "
-                "secure study with this initial model has merged, and do so in all of them"
+                f"the first merge needs all {state.min_updates} founders, and one has left; that site's new key can "
+                "approve the study. The others continue by themselves once the site has left the consortium or all "
+                "studies with this initial model, unless one of those has merged with it; then use another model"
             )
         return self.find_update_hold(state.round + 1 + bool(self.obstacle))
 
@@ -244,6 +269,7 @@ class MemberReconciler(ConsortiumView):
         proposal, index = found
         if peer.history.state.settings.privacy is not None:
             await self._check_joiner_releases(proposal)
+        await self._update_founder_action(proposal)
         if (state := peer.history.state).is_finished:
             if not proposal.studies[index].final_keys and proposal.find_consent(root.key):
                 await submit_operation(root, RecordFinish(state.study_id, state.members.keys), self._is_finish_recorded)
@@ -253,10 +279,20 @@ class MemberReconciler(ConsortiumView):
                 await get_latest_round(root)
             await get_latest_round(peer)
             await wait_for_leader_log(peer)
+            await self._update_founder_action(proposal)
             if self._plan_command(peer.history.state).operation != ChangeApprovals():
                 await peer.commands.submit_command(lambda base: self._plan_command(base).operation)
             if errors := self._plan_command(peer.history.state).errors:
                 raise errors[0]
+
+    async def _update_founder_action(self, proposal: StudyProposal) -> None:
+        root, history, action = self._root, self._peer.history, FounderAction.WAIT
+        if lacks_founder(history) and root.history.is_complete:
+            related = await self._read_related(history.genesis)
+            plan = MembershipPlan(root.history, history, self._peer.pending, proposal)
+            may_return = any(map(plan.is_admission_due, root.history.state.members.keys))
+            action = select_action(history, related, root.history.scoreboard.index.sites.get_site_id, may_return)
+        self._founder_action, self._founder_checked_at = action, root.now
 
     async def _check_joiner_releases(self, proposal: StudyProposal) -> None:
         root, peer, outdated_names = self._root, self._peer, []
@@ -285,6 +321,8 @@ class MemberReconciler(ConsortiumView):
         is_member = root.key in root.history.state.members
         plan = MembershipPlan(root.history, peer.history, pending, found[0])
         changes = plan.list_changes(found[1], root.replica.detector.online if is_member else (), self._upgraded_keys)
+        if lacks_founder(peer.history) and self._founder_action is not FounderAction.ADMIT:
+            changes = [item for item in changes if not isinstance(item, AddMember)]
         if is_member:
             return changes
         own_removals = [item for item in changes if isinstance(item, RemoveMember) and item.key == peer.key]
@@ -295,7 +333,11 @@ class MemberReconciler(ConsortiumView):
         peer = self._peer
         pending = peer.pending if state is peer.history.state else PendingProposals(peer.history, state.command_state)
         own_changes = [proposal.change for proposal in pending.select_approved_by(peer.key).values()]
-        changes, approved, errors = self._plan_changes(pending), list[Proposal](), []
+        changes, approved, errors = list[Change](self._plan_changes(pending)), list[Proposal](), []
+        if self._founder_action is FounderAction.LOWER and lacks_founder(peer.history) and peer.key in state.members:
+            lowering = create_lowering(state)
+            if not any(is_contradiction(state.settings, lowering, other) for other in own_changes):
+                changes.append(lowering)
         proposal_count = len(pending.proposals)
         for proposal in (pending.select_proposal(change) for change in changes if change not in own_changes):
             # An approval would replace the operator's, so it is given only if the proposal needs it.
