@@ -1,4 +1,4 @@
-"""A consortium's late approvals use up one of a study's `max_rounds` only if no merge is possible without them."""
+"""In format 5, late approvals use up one of a study's `max_rounds` only if no merge is possible without them."""
 
 import asyncio
 
@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from simulator.operators import apply_change
 from simulator.study import Study
 from swarmledger.ledger.genesis import StudyOrigin
-from swarmledger.ledger.governance import AddMember, SetLifecycle, SetSettings
+from swarmledger.ledger.governance import AddMember, SetSettings
 from swarmledger.peer.approvals import list_proposals
 from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.peer.view import create_view
@@ -25,6 +25,7 @@ def create_consortium_study_without_trainers(monkeypatch):
     create_genesis, origin = Study._create_genesis, StudyOrigin(bytes(32), bytes(16))
     monkeypatch.setattr(Study, "_create_genesis", lambda *arguments: replace(create_genesis(*arguments), origin=origin))
     monkeypatch.setattr(Study, "restart_trainer", lambda study, site: None)
+    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", 5)
 
 
 async def approve_late(study, sites):
@@ -106,12 +107,3 @@ def test_another_change_admits_a_late_site_to_a_paused_study():
         assert study.checker.state.round == 1 and study.members == study.sites
 
     assert_scenario_passes(run_scenario, 3, joiner_count=1, max_rounds=3, start_paused=True)
-
-
-@pytest.mark.xfail(strict=True, reason="format 5 counts every entry with a change toward max_rounds")
-def test_change_without_updates_uses_up_no_round():
-    async def run_scenario(study):
-        await apply_change(study, SetLifecycle("resume"))
-        assert await count_merges(study, study.sites) == 3
-
-    assert_scenario_passes(run_scenario, 3, max_rounds=3, start_paused=True)

@@ -66,7 +66,9 @@ class CommandLimits:
         state = self._history.state
         if state.is_finished:
             return not state.is_closed
-        return state.last_round is None or self._has_statistic or _has_statistic(commands)
+        if state.last_round is None or state.rules.counts_only_merges:
+            return True
+        return self._has_statistic or _has_statistic(commands)
 
     def _follow_log(self) -> None:
         state = self._history.state
