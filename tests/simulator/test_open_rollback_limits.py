@@ -118,8 +118,10 @@ def test_founders_that_reuse_their_keys_and_send_their_earlier_records_commit(mo
     assert_scenario_passes(lambda study: wait_for_more_rounds(study, 1), 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it knows no member's address, and no member dials it")
-@pytest.mark.parametrize("is_readmitted", [False, True])
+NO_DIAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it knows no member, and no member dials it")
+
+
+@pytest.mark.parametrize("is_readmitted", [pytest.param(False, marks=NO_DIAL), True])
 def test_former_member_without_seeds_learns_its_state_after_all_known_members_were_replaced(is_readmitted):
     async def run_scenario(study):
         study.is_healed, (*founders, leaver), joiners = True, study.sites[:3], study.sites[3:]
@@ -140,5 +142,6 @@ def test_former_member_without_seeds_learns_its_state_after_all_known_members_we
         study.start_site(leaver)
         await asyncio.sleep(60)
         assert (get_peer_state(leaver.peer) == "removed") != is_readmitted, get_peer_state(leaver.peer)
+        assert (leaver.key in study.checker.state.members) == is_readmitted
 
     assert_scenario_passes(run_scenario, 3, 2, **SETTINGS)

@@ -68,6 +68,16 @@ class LinkMaintenance:
                 break
         return tuple(keys)
 
+    def _list_readmitted_addresses(self) -> tuple[str, ...]:
+        """A former member's ledger may have only members that have left, so its group dials it after its approval."""
+        members, departures = self._history.state.members, self._history.departures
+        return tuple(
+            learner.address
+            for key, learner in self._pending.learners.items()
+            if learner.address and key in departures and key not in self._links.by_key and self._key in members
+            if members.get_group_index(key) == members.get_group_index(self._key)
+        )
+
     def _is_relaying_refused(self, key: Key) -> bool:
         """Return whether the link to `key` is older than a failure timeout, and `key` sends this site no heartbeats.
 
@@ -112,5 +122,7 @@ class LinkMaintenance:
         delayed_keys = detector.delayed_keys.union(slow_keys if len(slow_keys) == 1 else ())
         links.set_late_keys(detector.suspected_keys, detector.unreachable_keys, delayed_keys)
         needs_seeds = not (quorum.has_quorum and quorum.is_recovered)
-        seeds = (*self._list_consortium_seeds(), *self._config.seeds) if needs_seeds else ()
+        seeds = (
+            (*self._list_consortium_seeds(), *self._config.seeds) if needs_seeds else self._list_readmitted_addresses()
+        )
         self._dialer.maintain_links(self.get_neighbors(), seeds, detector.timeout_seconds / 2)
