@@ -114,10 +114,9 @@ def consortium_with_deleted_study(create_consortium):
     return consortium
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader does not check for the deletion")
 def test_export_names_the_deletion_of_a_study(consortium_with_deleted_study, tmp_path):
     path = consortium_with_deleted_study[0].path / "studies" / "tumor"
-    assert "not downloaded" not in run_command("export", path, "--output", tmp_path / "model", check=False).stderr
+    assert "is deleted, so" in run_command("export", path, "--output", tmp_path / "model", check=False).stderr
 
 
 def test_creation_of_a_deleted_study_is_refused(consortium_with_deleted_study):
@@ -125,7 +124,6 @@ def test_creation_of_a_deleted_study_is_refused(consortium_with_deleted_study):
     assert "'tumor'" in run_command(*arguments, check=False).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the warnings' text is that of a standalone study")
 def test_warning_of_a_study_names_the_directory_that_its_command_accepts(create_consortium):
     study = create_consortium(2).create_study("tumor", min_updates=2, **SETTINGS)
     body = safetensors.numpy.save(compute_update(create_weights(), "site", 1))
@@ -133,7 +131,7 @@ def test_warning_of_a_study_names_the_directory_that_its_command_accepts(create_
         query = {"base_model_hash": peer.get_entry(0)["model_hash"], "sample_count": 100, "step_count": step_count}
         wait_until(lambda peer=peer, query=query: peer.put_update(1, body, **query))
     (warning,) = wait_until(lambda: [text for text in study[0].get_status()["warnings"] if "study set" in text])
-    assert "SITE_DIR " not in warning
+    assert "SITE_DIR " not in warning and "study set STUDY_DIR " in warning
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both settings are optional, and nothing names them")

@@ -71,7 +71,7 @@ def test_search_ignores_case_and_accents(peer, page):
 def test_keyboard_reaches_reasons_values_and_hashes(peer, page):
     page.goto(get_login_url(peer))
     expect(page.locator("#details")).to_contain_text("Round 45")
-    for _ in range(3):
+    for _ in range(3 + page.locator("#grid .link, #best .link").count()):
         page.keyboard.press("Tab")
     expect(page.get_by_label("Show the details of round")).to_be_focused()
     page.keyboard.press("ArrowDown")

@@ -11,13 +11,14 @@ from tests.report.test_content import hide_arrays
 from tests.support.cluster import run_command
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="distances are compared regardless of step_count")
-def test_only_site_that_has_taken_all_steps_is_not_divergent():
+@pytest.mark.parametrize(("distance", "warning_count"), [(0.1, 0), (0.3, 1)])
+def test_site_that_has_taken_all_steps_is_divergent_only_beyond_their_ratio(distance, warning_count):
     study = Study(3, max_steps_per_round=200)
-    updates = [study.create_update(i, step_count=count, distance=count / 1000) for i, count in enumerate((200, 1, 1))]
+    updates = [study.create_update(index, step_count=1, distance=0.001) for index in (1, 2)]
+    updates.append(study.create_update(0, step_count=200, distance=distance))
     entry = study.create_entry(sorted(updates, key=lambda update: study.state.members.keys.index(update.signer)))
     study.commit_entry(replace(entry, model_hash=hash_text("merged")))
-    assert [alert.message for alert in check_divergences(study.history)] == []
+    assert len(list(check_divergences(study.history))) == warning_count
 
 
 @pytest.mark.slow

@@ -12,6 +12,8 @@ import msgspec
 from aiohttp import web
 
 from swarmledger.api import governance, monitoring, rounds, status_check, trainer
+from swarmledger.api.consortium_page import describe_round_timing, group_warnings
+from swarmledger.api.dashboard import add_proposal_texts, knows_proposals
 from swarmledger.api.handling import create_json_response, get_view, parse_query, read_json_body
 from swarmledger.api.server import RouteOverrides
 from swarmledger.api.supervisor import StudySupervisor
@@ -33,7 +35,7 @@ from swarmledger.ledger.commands.study_records import SetAbandonmentApproval, St
 from swarmledger.ledger.members import normalize_name
 from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.peer import approvals
-from swarmledger.peer.queries import require_own_records, wait_for_leader_log
+from swarmledger.peer.queries import is_log_confirmed, require_own_records, wait_for_leader_log
 from swarmledger.peer.view import create_view
 from swarmledger.runtime.tasks import run_shielded_request
 from swarmledger.storage.models import create_layout
@@ -136,18 +138,23 @@ async def invite_member(request: web.Request) -> web.Response:
 
 
 async def list_proposals(request: web.Request) -> web.Response:
-    supervisor, document = request.app[SUPERVISOR], _decode_response(await governance.list_proposals(request))
-    root = supervisor.root
+    document = _decode_response(await governance.list_proposals(request))
+    document["proposals"] += await _list_study_proposals(request.app[SUPERVISOR])
+    return create_json_response(document)
+
+
+async def _list_study_proposals(supervisor: StudySupervisor) -> list[dict[str, Any]]:
+    root, proposals = supervisor.root, []
     for proposal in views.list_open_creations(root):
         try:
             drafts, obstacle = await supervisor.drafts.load_drafts(proposal), None
         except SwarmLedgerError as error:
             drafts, obstacle = [], str(error)
         obstacle = obstacle or supervisor.invitations.obstacles.get(proposal.proposal_id)
-        document["proposals"].append(views.describe_creation(root, proposal, drafts, obstacle))
-    document["proposals"] += [views.describe_extension(root, invitee) for invitee in list_pending_invitees(root)]
-    document["proposals"] += [views.describe_deletion(root, study) for study in views.list_open_deletions(root)]
-    return create_json_response(document)
+        proposals.append(views.describe_creation(root, proposal, drafts, obstacle))
+    proposals += [views.describe_extension(root, invitee) for invitee in list_pending_invitees(root)]
+    proposals += [views.describe_deletion(root, study) for study in views.list_open_deletions(root)]
+    return proposals
 
 
 async def approve_proposal(request: web.Request) -> web.Response:
@@ -244,10 +251,16 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
             await runner.update_scores()
             summary = runner.get_summary()
             study |= {"scores": summary.scores, "estimated_rounds": summary.estimated_rounds}
-            study |= {"read_token": runner.endpoint.link_token}
+            study |= {"read_token": runner.endpoint.link_token, "round_timing": describe_round_timing(runner)}
         studies.append(study)
     name, status = supervisor.root.history.state.settings.name, _describe_status(request)
-    return create_json_response({"name": name, "version": SOFTWARE_VERSION, "status": status, "studies": studies})
+    document: dict[str, Any] = {"name": name, "version": SOFTWARE_VERSION, "status": status, "studies": studies}
+    document["proposals"] = None
+    if knows_proposals(supervisor.root):
+        proposals = approvals.list_proposals(get_view(request)) + await _list_study_proposals(supervisor)
+        document["proposals"] = add_proposal_texts(proposals)
+    document |= {"may_lack_rounds": not is_log_confirmed(supervisor.root), "warnings": group_warnings(supervisor)}
+    return create_json_response(document)
 
 
 async def refuse_trainer(request: web.Request) -> web.Response:

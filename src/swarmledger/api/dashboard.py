@@ -19,6 +19,7 @@ from swarmledger.ledger.scores import average_metrics
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.views import describe_entry
 from swarmledger.peer.approvals import list_proposals
+from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_left_study, has_own_records, is_log_confirmed
 from swarmledger.peer.view import PeerView
 from swarmledger.storage.database import Database
@@ -67,7 +68,6 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     history, state, after_round = view.history, view.state, query.after_round
     is_member = view.key in state.members
     is_unconfirmed = not (state.is_finished or (view.role and peer.replica.quorum.is_recovered))
-    has_proposal_records = has_own_records(peer) if is_member else not has_left_study(peer)
     round_numbers = range(max(after_round, state.round - round_limit, history.first_round - 1) + 1, state.round + 1)
     earlier_rounds = sample_rounds(range(max(after_round + 1, history.first_round), round_numbers.start), round_limit)
     change_rounds = [number for number in history.change_rounds[-_MAX_CHANGE_ROUND_COUNT:] if number > after_round]
@@ -75,6 +75,7 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     selected_rounds = [number for number in selected_rounds if history.first_round <= number <= state.round]
     document = {
         "study_name": state.settings.name,
+        "directory_name": "SITE_DIR" if history.genesis.origin is None else "STUDY_DIR",
         "version": SOFTWARE_VERSION,
         "founder_count": len(history.genesis.founders),
         "founding_mode": _format_mode(history.genesis.settings),
@@ -84,9 +85,9 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
         "is_member": is_member,
         "may_lack_rounds": is_unconfirmed or not history.is_complete,
         "may_lack_scores": not is_log_confirmed(peer),
-        "open_round": _describe_open_round(view) if is_member and not state.is_finished else None,
+        "open_round": describe_open_round(view) if is_member and not state.is_finished else None,
         "absences": _list_absences(view),
-        "proposals": _describe_proposals(view) if has_proposal_records else None,
+        "proposals": add_proposal_texts(list_proposals(view)) if knows_proposals(peer) else None,
         "commit_times": [(times.round, times.commit_seconds) for times in view.recent_rounds],
         "round_limit": round_limit,
         "change_count": len(history.change_rounds),
@@ -110,11 +111,15 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     return create_json_response(document | await peer.runtime.run_blocking(read_rounds))
 
 
-def _describe_proposals(view: PeerView) -> list[dict[str, Any]]:
-    return [item | {"text": format_change(item["change"])} for item in list_proposals(view)]
+def knows_proposals(peer: Peer) -> bool:
+    return has_own_records(peer) if peer.key in peer.history.state.members else not has_left_study(peer)
 
 
-def _describe_open_round(view: PeerView) -> dict[str, Any]:
+def add_proposal_texts(proposals: Iterable[dict[str, Any]]) -> list[dict[str, Any]]:
+    return [item | {"text": format_change(item["change"])} for item in proposals]
+
+
+def describe_open_round(view: PeerView) -> dict[str, Any]:
     members, directive = view.state.members, view.directive
     sealed_keys = {update.signer for update in directive.sealed_updates} if directive else set()
     submitted_keys = sealed_keys or set(view.submitters)

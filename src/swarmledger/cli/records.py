@@ -25,7 +25,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import open_atomically
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.views import describe_best_round, describe_change, describe_entry
-from swarmledger.site.directory import Site
+from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.shards import open_shards
 from swarmledger.site.site_rounds import iterate_site_rounds
@@ -101,6 +101,8 @@ def export_command(
         raise click.UsageError("pass either --round or --model-hash")
     site = Site(site_directory)
     site.check_output_path(output_path)
+    if (site.path / DELETED_NAME).exists():
+        raise SwarmLedgerError(f"the study in {site.path} is deleted, so only its ledger remains")
     with SiteReader(site) as reader:
         if reader.genesis.is_consortium:
             raise SwarmLedgerError(f"a consortium has no model; pass a study's directory, {site.studies_path / 'NAME'}")

@@ -202,12 +202,15 @@ def find_divergences(
     all_updates, total_sample_count = [*merged, *excluded], sum(update.sample_count for update in merged)
     median = compute_median_distance(all_updates)
     matrix_median = statistics.median_low(_index_matrix_distances(all_updates).values() or [0.0])
+    median_step_count = statistics.median_low([item.step_count for item in all_updates if item.step_count] or [0])
     sample_shares = _find_divergent_shares(all_updates, max_sample_count_ratio)
     sample_shares |= _find_unchanged_shares(all_updates, max_sample_count_ratio)
     for is_merged, updates in ((True, merged), (False, excluded)):
         for update in updates:
             whole_ratio = _compute_ratio(_get_distance(update), median)
             ratio = max(whole_ratio, _compute_ratio(update.matrix_distance, matrix_median))
+            # A healthy update grows at most in proportion to its steps.
+            follows_steps = is_merged and 0 < ratio * median_step_count <= (update.step_count or 0)
             # Of two updates the nearer is the median, so their ratio does not identify the faulty one.
             is_influential = (
                 is_merged
@@ -215,7 +218,7 @@ def find_divergences(
                 and ratio * update.sample_count >= _MIN_INFLUENCE * total_sample_count
             )
             is_distant = (whole_ratio if is_merged else ratio) >= DIVERGENT_DISTANCE_RATIO
-            if is_distant or (is_influential and ratio >= _INFLUENTIAL_DISTANCE_RATIO):
+            if not follows_steps and (is_distant or (is_influential and ratio >= _INFLUENTIAL_DISTANCE_RATIO)):
                 yield Divergence(update.round, update.signer, "distance", ratio, is_merged)
             ratio = update.sample_count / previous_sample_counts.get(update.signer, update.sample_count)
             if ratio >= DIVERGENT_SAMPLE_COUNT_RATIO:

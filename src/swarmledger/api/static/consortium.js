@@ -1,40 +1,51 @@
 // A consortium's page: the site's studies, and their scores in one chart. Each name opens that study's dashboard.
 
 import { computeAxis } from "./charts.js";
-import { createElement, createName, createNote, createSvgElement, formatCode, formatNumber, updateChildren } from "./elements.js";
-import { LOGIN_HELP, NO_ANSWER, fetchWithToken, readToken } from "./feed.js";
-import { createAgents } from "./lists.js";
+import { createElement, createName, createNote, createSvgElement, formatCode, formatDateTime, formatNumber, formatTime, updateChildren } from "./elements.js";
+import { LOGIN_HELP, Poller, fetchWithToken, readToken } from "./feed.js";
+import { getRoundDelay } from "./health.js";
+import { createAgents, createProposals, createWarnings } from "./lists.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000, COLOR_COUNT = 8;
-const WIDTH = 960, HEIGHT = 260, LEFT = 64, RIGHT = 950, TOP = 10, BOTTOM = 236;
+const HEIGHT = 260, LEFT = 64, RIGHT_MARGIN = 10, TOP = 10, BOTTOM = 236;
 const COMPARISON_NOTE = "Reverted rounds are left out. Hollow points and ≈ include estimates for sites that did not score the model.";
 const getElement = (id) => document.getElementById(id);
-let data = null, problem = null;
+const poller = new Poller(renderPage, fetchData, POLL_INTERVAL_MILLISECONDS), colorIndexByName = new Map();
+let data = null, receivedAt = null;
+
+// A study keeps its color when another one appears before it in the list.
+function getColorClass(name) {
+  if (!colorIndexByName.has(name)) colorIndexByName.set(name, colorIndexByName.size % COLOR_COUNT);
+  return `series-${colorIndexByName.get(name)}`;
+}
 
 function renderSection(id, ...children) {
   updateChildren(getElement(id), createElement("div", {}, ...children));
 }
 
 function renderPage() {
-  renderSection("notice", problem ?? "");
+  const { problem } = poller;
+  renderSection("notice", problem ?? "", problem && data ? ` This page shows the state of ${formatDateTime(receivedAt)}.` : "");
   getElement("notice").hidden = !problem;
   getElement("content").hidden = !data;
   getElement("content").classList.toggle("stale", Boolean(problem));
   if (!data) return;
-  const { name, version, status, studies } = data;
-  document.title = `${status.warnings.length ? `(${status.warnings.length}) ` : ""}${status.name} · ${name}`;
+  const { name, version, status, studies, warnings } = data;
+  const label = problem ? `stale since ${formatTime(receivedAt)}` : formatCode(status.state);
+  document.title = `${problem ? `${label} · ` : warnings.length ? `(${warnings.length}) ` : ""}${status.name} · ${name}`;
   renderSection("consortium", name);
   renderSection("identity", "This site: ", createName(status.name),
-    ` · ${status.members.length} members · ${formatCode(status.state)} · swarmledger ${version}`);
-  renderSection("warnings", status.warnings.map((text) => createElement("li", { class: "caution" }, createElement("span", {}, text))));
+    ` · ${status.members.length} members · ${label} · swarmledger ${version}`);
+  renderSection("warnings", warnings.length ? createWarnings(warnings, Boolean(problem), status.members) : "");
+  renderSection("proposals", createProposals(data));
   renderSection("agents", createAgents(status.agents));
   getElement("agents-panel").hidden = !status.agents.length;
   const metrics = [...new Set(studies.flatMap(({ scores }) => Object.keys(scores ?? {})))].sort();
   const metric = metrics.includes(getElement("metric").value) ? getElement("metric").value : metrics[0];
   renderSection("metric", metrics.map((value) => createElement("option", { value }, value)));
   Object.assign(getElement("metric"), { value: metric, hidden: !metrics.length });
-  const seriesList = studies.map((study, index) => ({
-    ...study, colorClass: `series-${index % COLOR_COUNT}`, points: Object.hasOwn(study.scores ?? {}, metric) ? study.scores[metric] : [],
+  const seriesList = studies.map((study) => ({
+    ...study, colorClass: getColorClass(study.name), points: Object.hasOwn(study.scores ?? {}, metric) ? study.scores[metric] : [],
     estimatedRounds: new Set(Object.hasOwn(study.estimated_rounds ?? {}, metric) ? study.estimated_rounds[metric] : []),
   }));
   renderSection("comparison", metrics.length ? [createComparison(seriesList, metric), createNote(COMPARISON_NOTE)] : createNote("No study has a score yet."));
@@ -44,22 +55,29 @@ function renderPage() {
 function createComparison(seriesList, metric) {
   const allPoints = seriesList.flatMap(({ points }) => points), { low, high, ticks } = computeAxis({ points: allPoints });
   const lastRound = Math.max(1, ...allPoints.map(([round]) => round));
-  const getX = (round) => LEFT + (RIGHT - LEFT) * round / lastRound;
+  // One unit is one pixel, so the labels keep their size on a phone.
+  const width = getElement("comparison").clientWidth, right = width - RIGHT_MARGIN;
+  const getX = (round) => LEFT + (right - LEFT) * round / lastRound;
   const getY = (value) => BOTTOM - (BOTTOM - TOP) * (high === low ? 0.5 : (value / 2 - low / 2) / (high / 2 - low / 2));
   const createLabel = (x, y, anchor, text) => createSvgElement("text", { x, y, "text-anchor": anchor }, text);
-  return createSvgElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${metric} of each study by round` },
+  return createSvgElement("svg", { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": `${metric} of each study by round` },
     ticks.flatMap(({ value, label }) => [
-      createSvgElement("line", { x1: LEFT, x2: RIGHT, y1: getY(value), y2: getY(value) }),
+      createSvgElement("line", { x1: LEFT, x2: right, y1: getY(value), y2: getY(value) }),
       createLabel(LEFT - 5, getY(value) + 3, "end", label),
     ]),
     createLabel(LEFT, HEIGHT - 5, "start", "round 0"),
-    createLabel(RIGHT, HEIGHT - 5, "end", String(lastRound)),
+    createLabel(right, HEIGHT - 5, "end", String(lastRound)),
     seriesList.filter(({ points }) => points.length).map(({ name, points, estimatedRounds, colorClass }) => createSvgElement("g", { class: colorClass },
       createSvgElement("title", {}, name),
       createSvgElement("polyline", { points: points.map(([round, value]) => `${getX(round)},${getY(value)}`).join(" ") }),
       createSvgElement("circle", { cx: getX(points.at(-1)[0]), cy: getY(points.at(-1)[1]), r: 3 }),
       points.filter(([round]) => estimatedRounds.has(round)).map(([round, value]) =>
         createSvgElement("circle", { class: "estimated", "data-round": round, cx: getX(round), cy: getY(value), r: 3 })))));
+}
+
+function createState({ state, round_timing: timing }) {
+  const delay = state === "ready" && timing && getRoundDelay(timing);
+  return delay ? createElement("span", { class: delay.tone }, delay.label) : formatCode(state);
 }
 
 function createStudyTable(seriesList, metric) {
@@ -70,7 +88,7 @@ function createStudyTable(seriesList, metric) {
     createElement("thead", {}, createRow("th", ["Study", "State", "Round", metric ? `Newest ${metric}` : ""])),
     createElement("tbody", {}, seriesList.map((study) => createRow("td", [
       [createElement("span", { class: study.colorClass }, "● "), createLink(study)],
-      formatCode(study.state),
+      createState(study),
       String(study.committed_round ?? "–"),
       study.points.length ? `${study.estimatedRounds.has(study.points.at(-1)[0]) ? "≈ " : ""}${formatNumber(study.points.at(-1)[1], 4)}` : "",
     ]))));
@@ -84,15 +102,10 @@ async function fetchData() {
   if (!response) return `This peer refused the token. ${LOGIN_HELP}`;
   const document = await response.json();
   if (!response.ok) return `The peer reports an error: ${document.message}`;
-  data = document;
+  [data, receivedAt] = [document, new Date()];
   return null;
 }
 
-async function pollData() {
-  problem = await fetchData().catch(() => NO_ANSWER);
-  setTimeout(pollData, POLL_INTERVAL_MILLISECONDS);
-  renderPage();
-}
-
 getElement("metric").addEventListener("change", renderPage);
-pollData();
+window.addEventListener("resize", renderPage);
+poller.poll();

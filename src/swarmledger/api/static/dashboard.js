@@ -75,6 +75,7 @@ function startAtNewestRound({ key, target }) {
 
 renderSection("legend", createLegend());
 getElement("content").addEventListener("click", selectClickedRound);
+getElement("content").addEventListener("keydown", (event) => event.key === "Enter" && selectClickedRound(event));
 getElement("filter").addEventListener("input", renderPage);
 getElement("round").addEventListener("input", renderPage);
 getElement("round").addEventListener("keydown", startAtNewestRound);

@@ -15,7 +15,9 @@ export function createRankingOptions({ score_names: names, ranking }) {
   return ranking ? options : [createElement("option", { selected: "", disabled: "" }, "Choose a ranking"), ...options];
 }
 
-export function createBestRound({ best, ranking, scores, score_names: names, may_lack_rounds: mayLackRounds, may_lack_scores: mayLackScores }) {
+export function createBestRound({
+  best, ranking, scores, score_names: names, may_lack_rounds: mayLackRounds, may_lack_scores: mayLackScores, directory_name: directoryName,
+}) {
   if (!best && mayLackRounds) return createNote("Not known yet: this site may lack rounds.");
   if (!scores) return createNote("The peer is computing the scores.");
   if (!ranking && names.length) return createNote("Choose a metric above, and whether its highest or its lowest value is best.");
@@ -30,7 +32,7 @@ export function createBestRound({ best, ranking, scores, score_names: names, may
       ...createEvaluatorFields(best.evaluator_scores),
       ["Model hash", createHash(best.model_hash)],
       best.best_retained_round !== null
-        && ["Export", createElement("code", {}, `swarmledger export SITE_DIR --round ${best.round} --output best.safetensors`)],
+        && ["Export", createElement("code", {}, `swarmledger export ${directoryName} --round ${best.round} --output best.safetensors`)],
       best.better_pruned_round !== null && ["Pruned", "The retention policy has dropped the model of ",
         createRoundLink(best.better_pruned_round, `round ${best.better_pruned_round}`), ", which has the best score."],
       best.members_without_score.length > 0 && ["Not scored by", createNameList(best.members_without_score)],

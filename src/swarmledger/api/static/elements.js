@@ -33,7 +33,7 @@ export function createNote(...children) {
 
 // A click on an element with `data-round` shows that round's details.
 export function createRoundLink(round, text) {
-  return createElement("span", { class: "link", "data-round": round }, text);
+  return createElement("span", { class: "link", "data-round": round, role: "link", tabindex: 0 }, text);
 }
 
 // Isolation keeps a right-to-left name from reordering the text around it.

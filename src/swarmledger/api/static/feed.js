@@ -4,26 +4,17 @@ const POLL_INTERVAL_MILLISECONDS = 1000, MAX_AGE_MILLISECONDS = 3000, REQUEST_TI
 export const LOGIN_HELP = "Run “swarmledger dashboard SITE_DIR” and open the URL that it prints.";
 export const NO_ANSWER = "The peer does not answer. Check that “swarmledger run” is running.";
 
-// Holds the newest response, with the rounds and changes of the earlier ones. `problem` is null only while it is current.
-export class Feed {
-  data = null;
-  receivedAt = null;
-  // The query parameters that select the best round, or none for the peer's default.
-  #ranking = JSON.parse(sessionStorage.getItem("ranking"));
-  // The round whose details the page shows, which may be older than `data.rounds`, or null for the newest.
-  selectedRound = null;
+// Repeats `fetchData`, which returns the failure to show, or null. `problem` is null only while the data is current.
+export class Poller {
   #failure = null;
   #requestedAt = null;
   #lastLatency = 0;
   #onChange;
+  #fetchData;
+  #intervalMilliseconds;
 
-  constructor(onChange) {
-    this.#onChange = onChange;
-  }
-
-  set ranking(ranking) {
-    this.#ranking = ranking;
-    sessionStorage.setItem("ranking", JSON.stringify(ranking));
+  constructor(onChange, fetchData, intervalMilliseconds = POLL_INTERVAL_MILLISECONDS) {
+    [this.#onChange, this.#fetchData, this.#intervalMilliseconds] = [onChange, fetchData, intervalMilliseconds];
   }
 
   get problem() {
@@ -40,8 +31,27 @@ export class Feed {
     this.#lastLatency = this.#failure ? 0 : Math.min(Date.now() - this.#requestedAt, MAX_AGE_MILLISECONDS);
     this.#requestedAt = null;
     clearInterval(expiryTimer);
-    setTimeout(() => this.poll(), POLL_INTERVAL_MILLISECONDS);
+    setTimeout(() => this.poll(), this.#intervalMilliseconds);
     this.#onChange();
+  }
+}
+
+// Holds the newest response, with the rounds and changes of the earlier ones.
+export class Feed extends Poller {
+  data = null;
+  receivedAt = null;
+  // The query parameters that select the best round, or none for the peer's default.
+  #ranking = JSON.parse(sessionStorage.getItem("ranking"));
+  // The round whose details the page shows, which may be older than `data.rounds`, or null for the newest.
+  selectedRound = null;
+
+  constructor(onChange) {
+    super(onChange, () => this.#fetchData());
+  }
+
+  set ranking(ranking) {
+    this.#ranking = ranking;
+    sessionStorage.setItem("ranking", JSON.stringify(ranking));
   }
 
   // Returns the failure to show, or null.
@@ -79,13 +89,14 @@ function continuesHistory(status, previous) {
     && status.committed_round >= previous.committed_round;
 }
 
+// One tab may show a consortium's page and then a study's, and each needs its own token.
 export function readToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  const token = new URLSearchParams(location.hash.slice(1)).get("token"), key = `token ${location.pathname}`;
   if (token) {
-    sessionStorage.setItem("token", token);
+    sessionStorage.setItem(key, token);
     history.replaceState(null, "", location.pathname);
   }
-  return sessionStorage.getItem("token");
+  return sessionStorage.getItem(key);
 }
 
 // Returns null if the token is refused, also without the punctuation that follows a URL copied from a message.

@@ -7,7 +7,8 @@ export function createWarnings(warnings, isStale, memberNames) {
   // Backticks mark commands, unless they may be a part of a site's name.
   const formatMessage = (message) => (memberNames.some((name) => name.includes("`") && message.includes(name)) ? message
     : message.split(/`(swarmledger [^`]*)`/).map((text, index) => (index % 2 ? createElement("code", {}, text) : text)));
-  if (warnings.length) return warnings.map(({ code, message }) => createWarning(getWarningTone(code), formatCode(code), formatMessage(message)));
+  if (warnings.length) return warnings.map(({ code, message, studies = [] }) => createWarning(getWarningTone(code), formatCode(code),
+    [...studies.length ? [createNote(studies.length === 1 ? "Study " : "Studies ", createNameList(studies))] : [], formatMessage(message)].flat()));
   return isStale ? createWarning("neutral", "Warnings unknown", "") : createWarning("good", "No warnings", "");
 }
 
@@ -53,6 +54,6 @@ export function createChanges(data) {
       createNote(`Round ${round} · ${formatDateTime(time)} · ${memberCount} members · then ${mode}`)));
   if (data.may_lack_rounds) items.unshift(createElement("li", { class: "note" }, "This site may lack rounds, and their changes."));
   const omission = createElement("li", { class: "note" },
-    `The newest ${changes.length} of ${changeCount} rounds with changes. `, createElement("code", {}, "swarmledger log SITE_DIR"), " lists all.");
+    `The newest ${changes.length} of ${changeCount} rounds with changes. `, createElement("code", {}, `swarmledger log ${data.directory_name}`), " lists all.");
   return changeCount > changes.length ? [omission, ...items] : [...items, createElement("li", {}, `Founded with ${founderCount} members`, createNote(foundingMode))];
 }

@@ -6,6 +6,7 @@ derived from the peer's state on request, in time proportional to its neighbors 
 
 import asyncio
 import logging
+import re
 from collections.abc import Callable
 
 from swarmledger.api.warnings import exclusions, ledger, liveness, members, models, no_merge, scores, site, training
@@ -19,10 +20,19 @@ from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 logger = logging.getLogger(__name__)
 
 _LOG_INTERVAL_TIMEOUTS = 2
+_STUDY_COMMAND = re.compile(r"(`swarmledger (?!confirm-disk|study upgrade)[a-z -]+)SITE_DIR")
+"""In a consortium, these commands take the study's directory."""
 
 
 def find_warnings(view: PeerView) -> list[Alert]:
     """Return the current warnings, those that stall rounds first."""
+    alerts = _find_alerts(view)
+    if view.history.genesis.origin is None:
+        return alerts
+    return [alert._replace(message=_STUDY_COMMAND.sub(r"\1STUDY_DIR", alert.message)) for alert in alerts]
+
+
+def _find_alerts(view: PeerView) -> list[Alert]:
     if view.state_name == "forked":
         return [*ledger.check_fork(view)]
     if view.state_name in ("leaving", "removed"):

@@ -1,4 +1,4 @@
-"""Known issues of the consortium's page and the report, in a browser. Each test states the right behavior."""
+"""Stale data, stalls, long names and navigation on the consortium's page and in the report, in a browser."""
 
 import pytest
 from msgspec.structs import replace
@@ -33,19 +33,23 @@ def measure_overflow(page):
     return page.evaluate("document.documentElement.scrollWidth - document.documentElement.clientWidth")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page has no list of proposals")
 def test_page_shows_a_pending_admission(create_consortium, page):  # noqa: F811
     consortium = create_consortium(2)
     run_json_command("member", "add", consortium[0].path, consortium.add_site("New Hospital").path / "member.json")
     open_page(page, consortium[0])
-    assert "New Hospital" in page.locator("body").inner_text()
+    assert "New Hospital" in page.locator("#proposals").inner_text()
+    run_json_command(*consortium.list_creation_arguments("tumor"))
+    expect(page.locator("#proposals")).to_contain_text("create tumor")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header keeps the last state")
-def test_header_does_not_call_an_unreachable_peer_ready(create_consortium, page):  # noqa: F811
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_header_does_not_call_an_unreachable_peer_ready(create_consortium, page, is_frozen):  # noqa: F811
     open_page(page, peer := create_consortium(1)[0])
-    peer.kill()
-    expect(page.locator("#notice")).to_be_visible()
+    if is_frozen:
+        page.route(DATA_URL, lambda route: None)
+    else:
+        peer.kill()
+    expect(page.locator("#notice")).to_contain_text("This page shows the state of")
     assert "ready" not in page.locator("#identity").inner_text()
 
 
@@ -63,32 +67,27 @@ def peer_with_stalled_studies(create_consortium):  # noqa: F811
     return consortium[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list shows the peer's state, and not its health")
 def test_stalled_study_is_not_listed_as_ready(peer_with_stalled_studies, page):
     open_page(page, peer_with_stalled_studies)
     assert page.locator("#studies tbody td:nth-child(2)").all_text_contents() == ["stalled", "stalled"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each study repeats the warning")
 def test_unreachable_site_has_one_warning(peer_with_stalled_studies, page):
     open_page(page, peer_with_stalled_studies)
     assert page.locator("#warnings li", has_text="unreachable").count() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chart scales its labels with its width")
 def test_chart_is_readable_on_a_phone(create_consortium, page):  # noqa: F811
     page.set_viewport_size({"width": 390, "height": 800})
     open_page_with_studies(page, create_consortium(1)[0], ["fold"])
     assert page.locator("#comparison text").first.bounding_box()["height"] >= 9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table's header does not wrap")
 def test_long_metric_name_does_not_widen_the_page(create_consortium, page):  # noqa: F811
     open_page_with_studies(page, create_consortium(1)[0], ["fold"], metric="W" * 100)
     assert measure_overflow(page) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study's color follows its index in the list")
 def test_new_study_changes_no_color(create_consortium, page):  # noqa: F811
     open_page_with_studies(page, create_consortium(1)[0], names := ["fold"])
     series = page.locator("#comparison g")
@@ -98,7 +97,6 @@ def test_new_study_changes_no_color(create_consortium, page):  # noqa: F811
     assert series.last.get_attribute("class") == color_class
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both pages store their token under one key")
 def test_back_returns_from_a_study_to_the_consortium(create_consortium, page):  # noqa: F811
     consortium = create_consortium(1)
     study = consortium.create_study("tumor")
@@ -111,7 +109,6 @@ def test_back_returns_from_a_study_to_the_consortium(create_consortium, page):  
     assert page.locator("#notice").text_content() == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table's names do not wrap")
 def test_long_site_name_hides_no_value_of_the_report(page):
     study = RecordedStudy()
     study.commit_change(AddMember(replace(study.records[3], name="W" * 100)))
@@ -120,9 +117,11 @@ def test_long_site_name_hides_no_value_of_the_report(page):
     assert max(table.bounding_box()["width"] for table in page.locator("table").all()) <= page.viewport_size["width"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a round's link is a span")
 def test_link_to_a_round_gets_the_keyboard_focus(create_cluster, page):
     cluster = create_cluster(1)
     run_json_command("study", "pause", cluster[0].path)
     page.goto(get_login_url(cluster[0]))
-    assert page.locator(".link[data-round]").first.evaluate("link => link.tabIndex") >= 0
+    link = page.locator(".link[data-round]").first
+    assert link.evaluate("link => link.tabIndex") >= 0
+    link.press("Enter")
+    expect(page.locator("#round")).to_have_value(link.get_attribute("data-round"))
