@@ -6,6 +6,7 @@ import pytest
 
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
+from tests.cli.test_withdrawal import merge_updates
 from tests.support.cluster import run_command, run_json_command, wait_until
 
 pytestmark = pytest.mark.slow
@@ -34,7 +35,7 @@ def test_remaining_site_finishes_exports_and_deletes_a_study_without_a_majority(
     wait_for_check(member, "--no-verify")
     run_command("export", study[0].path, "--output", tmp_path / "model.safetensors")
     options = "--continue-from", study[0].path, "--round", 0, "--members", member.name, "--allow-setting-changes"
-    consortium.propose_study("successor", *options)
+    consortium.propose_study("successor", *options, start_paused=True)
 
     assert run_json_command("study", "delete", study[0].path)["state"] == "applied"
     wait_until(lambda: not any((study[0].data_path / "models").glob("*")), "the deletion of the models")
@@ -49,6 +50,22 @@ def test_remaining_site_finishes_exports_and_deletes_a_study_without_a_majority(
     run_command("verify", member.path)
     wait_for_check(member, "--no-verify")
     assert "tumor" not in consortium.get_states(member)
+
+
+def test_audit_of_an_abandoned_study_prescribes_no_change_of_its_ledger(create_consortium):
+    consortium = create_consortium(3)
+    member, lost_site, other_site = consortium
+    study = consortium.create_study("tumor", [member, lost_site], close_early=True, round_interval_seconds=600)
+    merge_updates(study, study.peers)
+    lost_site.kill()
+    for peer in (member, other_site):
+        run_command("member", "remove", peer.path, lost_site.name)
+    wait_until(lambda: "each remaining site runs" in str(member.get_status()["warnings"]), "the advice")
+    run_command("study", "finish", study[0].path)
+    wait_until((study[0].path / "abandoned").exists, "the abandonment")
+    result = run_json_command("audit", study[0].path, "--without", lost_site.name)
+    assert (result["next_step"], result["notes"]) == ("successor", [])
+    assert [step["command"].split()[1:3] for step in result["deletion_steps"]] == [["study", "delete"]]
 
 
 def test_site_passes_verify_without_the_directory_of_a_study_that_it_has_left(create_consortium):

@@ -25,6 +25,7 @@ from swarmledger.site.studies import list_founded_paths
 from swarmledger.site.withdrawal_steps import (
     DeletionStep,
     create_audit_step,
+    is_abandoned,
     list_dropping_steps,
     list_ending_steps,
 )
@@ -81,9 +82,13 @@ class _Study:
         return self.has_contribution(self.history.state.round)
 
     @property
+    def has_ended(self) -> bool:
+        return self.history.state.is_finished or is_abandoned(self.reader.site)
+
+    @property
     def can_continue(self) -> bool:
         """Whether a revert may reach an unaffected model. This reads no database, unlike `can_revert_to`."""
-        return not self.history.state.is_finished and bool(self.list_unaffected_rounds())
+        return not self.has_ended and bool(self.list_unaffected_rounds())
 
     def can_revert_to(self, round_number: int) -> bool:
         model_hash = self.history.model_hashes[round_number]
@@ -91,7 +96,7 @@ class _Study:
             check_mode_separation(self.history, Revert(round_number, model_hash, b""), model_hash)
         except LedgerError:
             return False
-        return not self.history.state.is_finished
+        return not self.has_ended
 
 
 def _read_consortium(site: Site) -> History | None:
@@ -207,7 +212,7 @@ def _list_deletion_steps(study: _Study, audit_options: Sequence[str], needs_repe
     site, history, affected_rounds = study.reader.site, study.history, study.list_affected_rounds()
     if not affected_rounds:
         return []
-    if not study.is_newest_model_affected:
+    if not (study.is_newest_model_affected or is_abandoned(site)):
         return list_dropping_steps(site, history, affected_rounds)
     if needs_repetition:
         return [create_audit_step(site, history, audit_options)]
@@ -289,7 +294,11 @@ def _describe_model(studies: Sequence[_Study], study: _Study, round_number: int)
         notes.append(f"Round {reverting_round} reverted this model, and no other retained model qualifies; check it.")
     next_step = _choose_next_step(studies[0], study, round_number)
     if next_step == "successor" and history.state.settings.privacy and not history.state.is_finished:
-        notes.append(f"{study.name} has a privacy budget, so run `study finish` first, and repeat this audit.")
+        notes.append(
+            f"{study.name} is abandoned and has a privacy budget, so it has no successor."
+            if study.has_ended
+            else f"{study.name} has a privacy budget, so run `study finish` first, and repeat this audit."
+        )
     return {
         "without": sorted({name for item in studies for name in item.withdrawn_names}),
         "study": study.name,
@@ -325,7 +334,7 @@ def _choose_next_step(newest_study: _Study, study: _Study, round_number: int) ->
 def _list_notes(study: _Study) -> list[str]:
     history, keys, notes = study.history, study.withdrawn_keys, []
     if names := [member.name for member in history.state.members if member.key in keys]:
-        if not history.state.is_finished:
+        if not study.has_ended:
             notes.append(f"Remove these members of {study.name} first, and repeat this audit: {format_list(names)}.")
     for new_key, old_key in history.replaced_keys.items():
         if (new_key in keys) != (old_key in keys):

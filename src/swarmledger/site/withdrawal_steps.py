@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 from swarmledger.ledger.history import History
-from swarmledger.site.directory import DATA_NAME, Site
+from swarmledger.site.directory import ABANDONED_NAME, DATA_NAME, Site
 from swarmledger.site.studies import MODEL_PATTERNS
 from swarmledger.text import format_list, format_ranges
 
@@ -33,13 +33,18 @@ class DeletionStep(NamedTuple):
         return f"For {self.study}, {warning}{_EXECUTOR_TEXTS[self.executor]} `{self.command}`."
 
 
+def is_abandoned(site: Site) -> bool:
+    """Such a study applies no change, so only `study delete` removes its models."""
+    return (site.path / ABANDONED_NAME).exists()
+
+
 def list_ending_steps(site: Site, history: History, unaffected_rounds: Sequence[int]) -> list[DeletionStep]:
     """Return the steps that export the newest unaffected model, unless it is the initial one, and delete all models.
 
     No change drops the newest model.
     """
     name, hashes = history.state.settings.name, history.model_hashes
-    steps = [] if history.state.is_finished else [_create_majority_step(site, history, "finish")]
+    steps = [] if history.state.is_finished or is_abandoned(site) else [_create_majority_step(site, history, "finish")]
     rounds = [number for number in unaffected_rounds if not history.scoreboard.find_reverting_round(number)]
     if rounds and hashes[rounds[-1]] != hashes[0]:
         steps.append(_create_export_step(site, history, rounds[-1]))
