@@ -142,7 +142,7 @@ class Checker:
 
     def check_latest_round(self, site: Site, round_number: int, committed_round: int) -> None:
         """`committed_round` was committed before the request."""
-        if round_number < committed_round:
+        if round_number < self.states[committed_round].final_round:
             raise Violation("outdated_answer", f"{site.name} says {round_number} after round {committed_round}")
 
     def check_served_model(self, site: Site, round_number: int, content: bytes) -> None:
@@ -188,6 +188,10 @@ class Checker:
         for decision in entry.decisions:
             self._record_decision(decision)
         self._check_choice(entry.position, hash_value(entry))
+        if self.state.is_finished:
+            self.counters["closing entries"] += 1
+            if entry.updates or entry.model_hash != self.state.model_hash:
+                raise Violation("finish", f"entry {entry.round} follows the finish, and merges or reverts")
         self._check_selection(entry)
         if entry.updates and not self.state.masked_list:
             self._check_contributions(entry.updates, {})

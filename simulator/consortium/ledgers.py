@@ -24,7 +24,7 @@ from simulator.trainer import Trainer
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.genesis import Genesis
-from swarmledger.ledger.governance import Change, JoinChange, RemoveMember, ReplaceMember
+from swarmledger.ledger.governance import Change, JoinChange, RemoveMember, ReplaceMember, SetFormatVersion
 from swarmledger.peer.peer import Peer
 from swarmledger.storage.database import Database
 from swarmledger.transport.frames import Hello
@@ -98,6 +98,9 @@ class StudyChecker(Checker):
                 change.member.key in keys for keys in member_sets
             ):
                 raise Violation("consent", f"entry {entry.round} of {name} admits {change.member.name}")
+        if isinstance(change, SetFormatVersion) and self.state.is_finished:
+            if change.format_version > self.consortium.state.format_version:
+                raise Violation("format", f"entry {entry.round} of {name} precedes its consortium's upgrade")
         if isinstance(change, RemoveMember) and not change.follows_consortium:
             super()._check_approval(entry, change)
         elif isinstance(change, RemoveMember | ReplaceMember) and change.key in member_sets[-1]:

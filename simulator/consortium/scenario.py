@@ -200,7 +200,15 @@ class ConsortiumScenario:
             if (ledger := self.ledgers.by_name.get(name)) is None:
                 return f"{name} has not started"
             if ledger.checker.state.is_finished:
-                machines = [machine for machine in machines if machine.member.key in ledger.checker.member_keys[-1]]
+                keys, rules = ledger.checker.member_keys[-1], self.ledgers.by_name[CONSORTIUM_NAME].checker.state.rules
+                must_follow = rules.has_closing_entries or not ledger.checker.state.is_closed
+                if must_follow and not keys <= {machine.member.key for machine in self.operators.members}:
+                    return f"the finished {name} keeps a key that has left the consortium"
+                if names := [
+                    item.name for item in machines if rules.replaces_final_keys and _is_returning(ledger, item)
+                ]:
+                    return f"the finished {name} lacks the new keys of {names}"
+                machines = [machine for machine in machines if machine.member.key in keys]
                 names = [machine.name for machine in machines if not ledger.holds_last_round(machine)]
                 if learners := [
                     item.name for item in self.operators.members if (name, "learner") in _list_states(item)
@@ -276,6 +284,13 @@ class ConsortiumScenario:
         except RpcError:
             return False
         return True
+
+
+def _is_returning(ledger: Ledger, machine: Machine) -> bool:
+    """Return whether `machine` has replaced a former member of the study under the same name, and is no member."""
+    history = ledger.checker.history
+    has_former_key = any(departure.name == machine.member.name for departure in history.departures.values())
+    return has_former_key and machine.member.key not in history.state.members
 
 
 def _list_states(machine: Machine) -> list[tuple[str, str]]:

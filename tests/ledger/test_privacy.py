@@ -17,6 +17,7 @@ from swarmledger.ledger.commands.statistic_records import AddStatistic
 from swarmledger.ledger.commands.studies import apply_study_operation
 from swarmledger.ledger.commands.study_records import DataSetClaim, ProposeStudies
 from swarmledger.ledger.encoding import LedgerError, encode_value, hash_value
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.genesis import format_genesis, parse_genesis
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SetLifecycle, SetSettings
 from swarmledger.ledger.settings import parse_settings
@@ -194,7 +195,7 @@ def test_consortium_records_one_chain_of_studies_for_each_data_set():
     def propose_studies(catalog, name, *claims):
         names = tuple(f"{name}-{index}" for index in range(len(claims)))
         operation = ProposeStudies(names, tuple(map(hash_text, names)), (), 1, (bytes(16),) * len(names), claims)
-        return apply_study_operation(catalog, members, members[0], operation)
+        return apply_study_operation(catalog, members, members[0], operation, get_format_rules(5))
 
     assert not propose_studies((), "sweep", DataSetClaim(b"scans"), DataSetClaim(b"scans"))
     (first,) = propose_studies((), "first", DataSetClaim(b"scans"))

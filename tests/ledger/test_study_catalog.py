@@ -20,11 +20,13 @@ from swarmledger.ledger.commands.study_records import (
     SetExtensionApproval,
 )
 from swarmledger.ledger.encoding import LedgerError, encode_value, hash_value
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import Proposal, ReplaceMember
 from swarmledger.ledger.members import Member, MemberSet
 from tests.ledger.builders import Study
 
 STUDY_ID = bytes(32)
+RULES = get_format_rules(6)
 SITES = [Member(f"site-{index}", bytes([index]) * 32, f"host:{index + 1}", bytes(16)) for index in range(7)]
 
 
@@ -94,7 +96,7 @@ def test_random_commands_and_member_changes_keep_the_invariants():
                 assert count_deletions(catalog) == count_deletions(previous)
             else:
                 members, operation = MemberSet(sites, 64), create_operation(generator, catalog)
-                catalog = studies.apply_study_operation(catalog, members, generator.choice(sites), operation)
+                catalog = studies.apply_study_operation(catalog, members, generator.choice(sites), operation, RULES)
             for proposal in catalog:
                 check_transition(studies.find_proposal(previous, proposal.proposal_id), proposal, members)
             assert all(studies.find_proposal(catalog, item.proposal_id) for item in previous if item.founder_count)
@@ -109,12 +111,12 @@ def test_random_commands_and_member_changes_keep_the_invariants():
 
 def found_study(members):
     operation = ProposeStudies(("a",), (bytes(32),), members.keys[:4], 1, (bytes(16),))
-    catalog = studies.apply_study_operation((), members, SITES[0], operation)
+    catalog = studies.apply_study_operation((), members, SITES[0], operation, RULES)
     for site in SITES[1:4]:
         approval = ApproveStudies(catalog[0].proposal_id, (bytes(16),))
-        catalog = studies.apply_study_operation(catalog, members, site, approval)
+        catalog = studies.apply_study_operation(catalog, members, site, approval, RULES)
     founding = FoundStudies(catalog[0].proposal_id, hash_value(catalog[0].consents), (STUDY_ID,))
-    return studies.apply_study_operation(catalog, members, SITES[0], founding)
+    return studies.apply_study_operation(catalog, members, SITES[0], founding, RULES)
 
 
 def test_random_exclusions_and_abandonments_keep_the_invariants():
@@ -137,7 +139,7 @@ def test_random_exclusions_and_abandonments_keep_the_invariants():
                 members = MemberSet([member for member in members if member is not signer], 64)
                 catalog = studies.follow_members(catalog, members, ())
             else:
-                catalog = studies.apply_study_operation(catalog, members, signer, operation)
+                catalog = studies.apply_study_operation(catalog, members, signer, operation, RULES)
             (proposal,), old, new = catalog, previous.studies[0], catalog[0].studies[0]
             voter_keys = {key for key in members.keys if proposal.find_consent(key) and key not in new.excluded_keys}
             assert {item.incarnations for item in proposal.consents} == {(bytes(16),)}
@@ -169,9 +171,9 @@ def test_format_5_refuses_the_commands_of_format_6(operation):
 def test_replacement_inherits_the_invitation_but_no_consent():
     members, (proposer, replaced, _, replacement) = MemberSet(SITES[:3], 64), SITES[:4]
     operation = ProposeStudies(("a",), (bytes(32),), (proposer.key, replaced.key), 2, (bytes(16),))
-    catalog = studies.apply_study_operation((), members, proposer, operation)
+    catalog = studies.apply_study_operation((), members, proposer, operation, RULES)
     catalog = studies.apply_study_operation(
-        catalog, members, replaced, ApproveStudies(catalog[0].proposal_id, (bytes(16),))
+        catalog, members, replaced, ApproveStudies(catalog[0].proposal_id, (bytes(16),)), RULES
     )
     change = Proposal(ReplaceMember(replaced.name, replaced.key, replacement), 0)
     (proposal,) = studies.follow_members(catalog, MemberSet([proposer, replacement, SITES[2]], 64), [change])

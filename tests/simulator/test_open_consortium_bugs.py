@@ -183,7 +183,6 @@ def disable_suspension(monkeypatch):
     monkeypatch.setattr("simulator.consortium.scenario._SUSPENSION_SECONDS", 600)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished study keeps a replaced key as a member")
 def test_check_before_a_disk_replacement_passes_in_a_finished_study_with_a_replaced_key(run_script, disable_suspension):
     async def run_steps(scenario):
         member, _, old_site = members = scenario.operators.members[:3]
@@ -198,7 +197,6 @@ def test_check_before_a_disk_replacement_passes_in_a_finished_study_with_a_repla
     run_script(run_steps)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an entry abandons an open statistic")
 def test_finished_study_pools_a_statistic_again_after_a_contributor_was_removed(run_script, disable_suspension):
     async def run_steps(scenario):
         *members, leaver = sites = scenario.operators.members

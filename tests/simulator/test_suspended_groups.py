@@ -19,7 +19,7 @@ run_script = test_consortium_members.run_script
 
 
 def test_score_resumes_an_idle_study_with_several_groups_at_every_member(run_script, monkeypatch):
-    monkeypatch.setattr("swarmledger.api.study_runner._MAX_SEED_COUNT", 1)
+    monkeypatch.setattr("swarmledger.consortium.reconciler._MAX_SEED_COUNT", 1)
 
     async def run_steps(scenario):
         sites, ledgers = scenario.operators.members, scenario.ledgers

@@ -13,6 +13,8 @@ import pytest
 
 from swarmledger import Client
 from swarmledger.site.directory import Site
+from tests.consortium.test_finished_upgrades import request_change, wait_for_format
+from tests.consortium.test_membership import replace_key, wait_for_members
 from tests.storage.test_upgrade import open_stored_cluster
 from tests.support.client_record import ClientRecord
 from tests.support.cluster import Cluster, run_command, run_json_command, wait_until
@@ -59,8 +61,36 @@ def test_old_bundle_verifies(name):
     assert summary["round"] == 2 and len(summary["evaluations"]) == 3
 
 
+def check_upgrade_and_key_replacement(consortium, finished, tmp_path):
+    """It is no test of its own, because two running copies of the stored sites would detect each other's votes."""
+    recorded, scores = RECORDED["studies"]["finished"], Client(finished[0].path).get_evaluations(2)
+    request_change(consortium[:2], type="upgrade")
+    wait_for_format(finished, 6)
+    for peer in finished:
+        wait_until(lambda peer=peer: peer.get_status()["voting"], f"the vote of {peer.name}")
+    seeds = consortium.addresses
+    consortium.add_site = lambda name: Cluster.add_site(consortium, name, seeds)
+    new_site = replace_key(consortium, consortium[2], consortium[:2])
+    wait_until((new_site.path / "studies" / "finished" / "genesis.json").exists, "the new key's directory")
+    newcomer = StudyPeer(new_site, "finished")
+    wait_until(lambda: newcomer.get_status()["voting"], "the new key's vote")
+    wait_for_members(finished[0], [*finished[:2], newcomer])
+
+    client = Client(newcomer.path)
+    assert newcomer.request("GET", "/v1/rounds/latest")["entry_hash"] == recorded["verify"]["entry_hash"]
+    assert client.get_evaluations(2) == scores
+    assert (client.get_published_weights("baseline", 60)["weight"] == 1).all()
+    assert client.get_statistics("labels", 60)["counts"].tolist() == [303, 150]
+    client.submit_evaluation(2, {"test_auc": 0.5}, timeout_seconds=60)
+    wait_until(lambda: run_command("verify", newcomer.path, check=False).returncode == 0, "the new key's copies")
+    model_path, bundle_path = tmp_path / "final.safetensors", tmp_path / "bundle.json"
+    run_command("export", newcomer.path, "--output", model_path)
+    run_command("audit", newcomer.path, "--model", model_path, "--output", bundle_path)
+    assert run_json_command("verify", "--bundle", bundle_path, "--model", model_path)["round"] == 2
+
+
 @pytest.mark.slow
-def test_studies_continue_and_lose_no_result_or_approval(consortium, studies):
+def test_studies_continue_and_lose_no_result_or_approval(consortium, studies, tmp_path):
     consortium.start()
     for name, study in studies.items():
         for peer in study.peers:
@@ -90,3 +120,4 @@ def test_studies_continue_and_lose_no_result_or_approval(consortium, studies):
         assert study.assert_agreement()[recorded["committed_round"]]["entry_hash"] == recorded["entry_hash"]
     Client(finished[0].path).submit_evaluation(2, {"test_auc": 0.5}, timeout_seconds=60)
     assert Client(finished[0].path).get_evaluations(2)[0]["metrics"] == {"auc": 0.5, "test_auc": 0.5}
+    check_upgrade_and_key_replacement(consortium, finished, tmp_path)

@@ -26,7 +26,7 @@ from swarmledger.api.warnings import find_warnings
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.api.warnings.erasure import omit_final_notes
 from swarmledger.consortium.budget import Reservation, SiteBudget, StudyDisk, StudyUsage, estimate_reservation
-from swarmledger.consortium.consent import get_catalog, submit_operation
+from swarmledger.consortium.consent import get_catalog
 from swarmledger.consortium.deleted_ledgers import DeletedLedger
 from swarmledger.consortium.first_sums import (
     FirstSum,
@@ -40,7 +40,7 @@ from swarmledger.consortium.reconciler import MemberReconciler
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import encode_json, sync_directory, write_file
 from swarmledger.ledger.commands.studies import iterate_studies
-from swarmledger.ledger.commands.study_records import RecordFinish, StudyProposal, StudyRecord
+from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.history import History
@@ -77,6 +77,8 @@ class StudySummary(msgspec.Struct):
     estimated_rounds: dict[str, list[int]] = {}
     evaluator_keys: list[bytes] = []
     warnings: list[Alert] = []
+    consortium_hash: bytes = b""
+    """See `_compute_consortium_hash`. Release 0.5.0 does not write it."""
 
 
 class StudyRunner:
@@ -160,17 +162,17 @@ class StudyRunner:
             self._changed.notify()
 
     def handle_record(self, proposal: StudyProposal, study: StudyRecord) -> None:
-        """A former member resumes to learn of its readmission, and a member to fetch the scores that it missed."""
+        """A former member resumes for its readmission, and a member for missed scores and the consortium's changes."""
         if study.study_id.hex() == self._summary.study_id:
             self._is_deleted |= study.is_deleted
             self.is_abandoned |= study.is_abandoned
-            if self._summary.state == "removed" and not study.final_keys and proposal.find_consent(self._root.key):
+            summary, key = self._summary, self._root.key
+            may_join = summary.state == "removed" or key in study.returning_keys
+            if may_join and study.is_open_to(key) and proposal.find_consent(key):
                 self._is_suspended = False
-            if (
-                self._is_suspended
-                and self._root.key in study.final_keys
-                and study.decision_count > self._summary.decision_count
-            ):
+            has_changed = summary.consortium_hash not in (b"", _compute_consortium_hash(self._root, proposal))
+            is_outdated = has_changed or study.decision_count > summary.decision_count
+            if self._is_suspended and key in study.final_keys and is_outdated:
                 self._active_at, self._is_suspended = self._root.now, False
             self._changed.notify()
 
@@ -212,13 +214,23 @@ class StudyRunner:
 
     def get_summary(self) -> StudySummary:
         summary = self._get_own_summary()
+        if summary.state == "finished" and self._is_removal_pending():
+            return msgspec.structs.replace(summary, state="leaving")
         is_too_late = summary.state == "learner" and self._has_finished_without_site()
         return msgspec.structs.replace(summary, state="finished") if is_too_late else summary
 
+    def _is_removal_pending(self) -> bool:
+        """Return whether the finished study will follow this site's removal, and may need its copies for that."""
+        if not (has_left_study(self._root) and self._root.history.state.rules.has_closing_entries):
+            return False
+        if self.peer is not None:
+            return self.peer.key in self.peer.history.state.members
+        return (found := self.find_study()) is not None and self._root.key in found[0].studies[found[1]].final_keys
+
     def _has_finished_without_site(self) -> bool:
         """The members serve nothing to a joiner that the last entry has not admitted, so its peer cannot know that."""
-        final_keys = found[0].studies[found[1]].final_keys if (found := self.find_study()) else ()
-        return bool(final_keys) and self._root.key not in final_keys
+        study, key = found[0].studies[found[1]] if (found := self.find_study()) else None, self._root.key
+        return study is not None and not study.is_open_to(key) and key not in study.final_keys
 
     def _get_own_summary(self) -> StudySummary:
         summary = self._summary
@@ -402,7 +414,7 @@ class StudyRunner:
                 try:
                     has_ended = self._changed.wait_until(lambda: self._has_ended)
                     await hosted.run_until_failure(
-                        reconciler.run(), self._scrub_copies(peer), self._wait_until_idle(peer), has_ended
+                        reconciler.run(), self._scrub_copies(peer), self._wait_until_idle(peer, reconciler), has_ended
                     )
                 finally:
                     self._summary.committed_round = peer.history.state.round
@@ -480,7 +492,7 @@ class StudyRunner:
                 pass
             self._is_scrub_due = False
 
-    async def _wait_until_idle(self, peer: Peer) -> None:
+    async def _wait_until_idle(self, peer: Peer, reconciler: MemberReconciler) -> None:
         """Also keep the reservation current. A start has work too, so only lasting work resumes the other members."""
         configuration, idle_at, started_at = None, self._root.now, self._root.now
         while True:
@@ -489,11 +501,12 @@ class StudyRunner:
             if configuration != (configuration := (state.settings, len(state.members), has_ended)):
                 reservation = estimate_reservation(peer.layout, state.settings, len(state.members))
                 self._usage.replace_reservation(Reservation() if has_ended else reservation)
-            has_work = self._has_work(peer)
+            has_change = reconciler.has_closing_work()
+            has_work = has_change or self._has_work(peer)
             idle_at = idle_at if has_work else now
             has_lasting_work = has_work and (now > idle_at + IDLE_SECONDS / 2 or not state.is_finished)
             is_requested = self.endpoint.is_busy or not peer.replica.detector.online.keys().isdisjoint(state.evaluators)
-            if is_requested or has_lasting_work or _needs_members(peer):
+            if is_requested or has_lasting_work or has_change or _needs_members(peer):
                 self._active_at = now
             if _is_needed_by_member(peer):
                 self._resumed_at = now
@@ -502,12 +515,19 @@ class StudyRunner:
             if not peer.links.is_passive:
                 self._resume_members(peer)
             if not (has_work or self._is_scrub_due) and now > max(self._active_at, self._resumed_at) + IDLE_SECONDS:
+                found = self.find_study()
+                consortium_hash = _compute_consortium_hash(self._root, found[0]) if found else b""
                 await self.update_scores()
-                is_reported = await self._report_decisions(peer)
+                is_reported = False
+                with contextlib.suppress(RequestError):
+                    # The consortium's ledger tells the suspended and offline members of this peer's decisions.
+                    await reconciler.report_finish(includes_decisions=True)
+                    is_reported = True
                 if is_reported and max(self._active_at, self._resumed_at) < now and peer.history.state is state:
                     self._summary = msgspec.structs.replace(
                         self.get_summary(),
-                        decision_count=len(state.decisions),
+                        decision_count=state.final_record_count,
+                        consortium_hash=consortium_hash,
                         evaluator_keys=list(state.evaluators),
                         warnings=_find_suspension_warnings(peer),
                     )
@@ -517,22 +537,6 @@ class StudyRunner:
             await asyncio.sleep(_START_POLL_SECONDS if now < started_at + _POLL_SECONDS else _POLL_SECONDS)
             if not state.is_finished and peer.key in state.members and peer.replica.idleness.is_sleeping:
                 await peer.stepper.wait_until(lambda: not peer.replica.idleness.is_sleeping)
-
-    async def _report_decisions(self, peer: Peer) -> bool:
-        """Return whether the consortium's ledger tells the suspended and offline members of this peer's decisions."""
-        state, root = peer.history.state, self._root
-
-        def is_reported() -> bool:
-            if not state.is_finished or (found := self.find_study()) is None or not found[0].find_consent(root.key):
-                return True
-            return found[0].studies[found[1]].decision_count >= len(state.decisions)
-
-        if not is_reported():
-            with contextlib.suppress(RequestError):
-                await submit_operation(
-                    root, RecordFinish(state.study_id, state.members.keys, len(state.decisions)), is_reported
-                )
-        return is_reported()
 
     def _resume_members(self, peer: Peer) -> None:
         """A hello reaches only the neighbors that have an address, and those may be no majority."""
@@ -549,11 +553,13 @@ class StudyRunner:
         if state_name not in ("finished", "removed", "learner") or (found := self.find_study()) is None:
             return True
         proposal, index = found
-        final_keys = proposal.studies[index].final_keys
-        if not final_keys and proposal.find_consent(peer.key):
+        study, state = proposal.studies[index], peer.history.state
+        if study.is_open_to(peer.key) and proposal.find_consent(peer.key):
             return True
-        if peer.key not in peer.history.state.members:
-            return peer.key in final_keys
+        if peer.key not in state.members:
+            # The consortium's record may precede the closing entry that has removed this site.
+            is_record_outdated = state.closing_entry_count > 0 and state.final_record_count >= study.decision_count
+            return peer.key in study.final_keys and not is_record_outdated
         if peer.consortium.has_removed(peer.key):
             return False
         files = peer.data.files
@@ -563,7 +569,7 @@ class StudyRunner:
             files.list_missing_files()
         ):
             return True
-        if len(peer.history.state.decisions) < proposal.studies[index].decision_count:
+        if state.final_record_count < study.decision_count:
             return True
         return _needs_members(peer) or not (peer.history.is_complete and has_own_records(peer))
 
@@ -578,6 +584,12 @@ class StudyRunner:
     def _delete_models(self) -> None:
         self._usage.used_bytes -= min(delete_models(self.site.path), self._usage.used_bytes)
         self._usage.reservation = Reservation()
+
+
+def _compute_consortium_hash(root: Peer, proposal: StudyProposal) -> bytes:
+    """Cover the changes of the consortium that a finished study of `proposal` may have to follow."""
+    state, has_leaver = root.history.state, any(consent.has_left for consent in proposal.consents)
+    return hash_value((state.format_version, len(proposal.consents), state.membership_hash if has_leaver else b""))
 
 
 def _read_suspension(site: Site) -> StudySummary | None:

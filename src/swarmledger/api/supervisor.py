@@ -105,7 +105,7 @@ class StudySupervisor:
         )
 
     async def wait_for_founding(self, proposal: StudyProposal, timeout_seconds: float) -> None:
-        names = {study.name for study in proposal.studies if not study.final_keys}
+        names = {study.name for study in proposal.studies if study.is_open_to(self.root.key)}
         await self._changed.wait_until(lambda: names <= self._founded_names, timeout_seconds)
 
     def is_removed_from(self, proposal: StudyProposal) -> bool:
@@ -128,7 +128,7 @@ class StudySupervisor:
         """Describe the studies that have a directory here, and those to which this site is invited."""
         summaries = {name: StudySummary(None, "failed") for name in self._errors}
         for proposal, _, study in iterate_studies(get_catalog(self.root)):
-            is_invited = is_invitation_open(self.root, proposal) and not study.final_keys
+            is_invited = is_invitation_open(self.root, proposal) and study.is_open_to(self.root.key)
             if is_invited or (self._is_participant(proposal, study) and study.name not in summaries):
                 state = "invited" if is_invited else "recovering" if study.study_id else "proposed"
                 summaries[study.name] = StudySummary(study.study_id.hex() or None, state)
@@ -374,7 +374,7 @@ class StudySupervisor:
     def _is_participant(self, proposal: StudyProposal, study: StudyRecord) -> bool:
         """A founder that has left the consortium still starts its study, whose majority may need it for the removal."""
         key = self.root.key
-        is_member = not study.final_keys or key in study.final_keys
+        is_member = study.is_open_to(key) or key in study.final_keys
         has_consent = proposal.find_consent(key) or (proposal.is_founder(key) and study.name in self.runners)
         is_unavailable = study.is_deleted and (study.name in self._lost_names or has_left_study(self.root))
         is_unavailable |= not study.has_source(key) and study.name not in self.runners

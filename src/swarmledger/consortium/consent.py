@@ -44,7 +44,7 @@ def get_catalog(root: Peer) -> Catalog:
 def is_invitation_open(root: Peer, proposal: StudyProposal) -> bool:
     """Return whether this site can consent to `proposal` now."""
     is_invited = root.key in root.history.state.members and proposal.is_invited(root.key)
-    return is_invited and not proposal.is_finished and proposal.find_consent(root.key) is None
+    return is_invited and proposal.is_open_to(root.key) and proposal.find_consent(root.key) is None
 
 
 def list_unshared_proposals(root: Peer) -> list[StudyProposal]:
@@ -263,7 +263,7 @@ class StudyConsent:
             await commit_barrier(root)
             if (proposal := self._get_proposal(proposal.proposal_id)).find_consent(root.key) is not None:
                 return
-        if proposal.is_finished:
+        if not proposal.is_open_to(root.key):
             raise RequestError("finished", f"the studies of proposal {proposal.proposal_id.hex()} have finished")
         require_quorum(root)
         drafts = await self._drafts.load_drafts(proposal)

@@ -1,7 +1,7 @@
 """Completes and serves the ledger of a deleted study, which runs no peer. The requests use the consortium's links.
 
-Nothing commits after the deletion, so a copy is complete once it has the finish and every decision after that. The
-consortium's ledger has only a lower bound of those decisions, so each process also asks a majority of the members.
+Nothing commits after the deletion, so a copy is complete once it has the finish and every record after that. The
+consortium's ledger has only a lower bound of those records, so each process also asks a majority of the members.
 """
 
 import asyncio
@@ -61,7 +61,7 @@ class DeletedLedger:
         self._loss_event = asyncio.Event()
 
     def is_complete(self, study: StudyRecord) -> bool:
-        return self.state.is_finished and len(self.state.decisions) >= study.decision_count
+        return self.state.is_finished and self.state.final_record_count >= study.decision_count
 
     async def load_state(self) -> None:
         """Create a missing database, and replace a corrupt one."""

@@ -26,8 +26,8 @@ class DraftStore:
         """Those of the open invitations, by their hashes."""
 
     async def load_drafts(self, proposal: StudyProposal) -> list[Draft]:
-        """Return those of the unfinished studies. No site may have the draft of a finished one."""
-        studies = (study for study in proposal.studies if not study.final_keys)
+        """Return those of the studies that may admit this site. Every site may lack the draft of another."""
+        studies = (study for study in proposal.studies if study.is_open_to(self._root.key))
         return list(await asyncio.gather(*(self.load_draft(proposal, study) for study in studies)))
 
     async def load_draft(self, proposal: StudyProposal, study: StudyRecord) -> Draft:
@@ -46,7 +46,7 @@ class DraftStore:
             study.draft_hash: self._drafts[study.draft_hash]
             for proposal, _, study in iterate_studies(self._root.history.state.command_state.studies)
             if study.draft_hash in self._drafts
-            if not (proposal.is_finished or (proposal.founder_count and proposal.find_consent(key)))
+            if proposal.is_open_to(key) and not (proposal.founder_count and proposal.find_consent(key))
         }
 
     async def serve_draft(self, source: Key, request: DraftRequest) -> bytes:

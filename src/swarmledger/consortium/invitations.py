@@ -141,6 +141,8 @@ class InvitationHandler:
 
     async def _require_admission(self, proposal: StudyProposal) -> None:
         """Only a study's members know whether it has removed this site, and a consent cannot be withdrawn."""
+        if any(self._root.key in study.returning_keys for study in proposal.studies):
+            return
         if await confirm_admission_states(self._root, proposal, lambda states: AdmissionState.DUE in states):
             return
         raise RequestError(

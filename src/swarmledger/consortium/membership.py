@@ -5,8 +5,8 @@
 | A member of the study has been removed | Its removal, or its replacement if the study cannot continue without it |
 | A site has consented after the founding | Its admission, once the study has removed the site's former key |
 
-A site that the study itself has removed is not admitted again, under any key. The study's ledger has every change
-with its approvals, and so verifies without the consortium's.
+A site that the study itself has removed is not admitted again, under any key. A finished study admits only the sites
+that it has had. The study's ledger has every change with its approvals, and so verifies without the consortium's.
 """
 
 from collections.abc import Container, Iterable
@@ -80,7 +80,12 @@ class MembershipPlan:
                     changes[consent.key] = AddMember(change.member) if is_unlinked else change
                 elif change.key in self._blocked_keys or (consent.key in online_keys and self._is_split(change)):
                     changes[change.key] = change
-        return [change for change in changes.values() if not self._is_overruled(change)]
+        return [item for item in changes.values() if self._study.state.can_apply(item) and not self._is_overruled(item)]
+
+    def list_returning_keys(self) -> tuple[Key, ...]:
+        """Return the consortium's members that the finished study would admit now, if they had consented."""
+        keys = self._consortium.state.members.keys
+        return tuple(key for key in keys if self._proposal.is_invited(key) and self.is_admission_due(key))
 
     def is_admission_due(self, key: Key) -> bool:
         """Return whether the study would approve the admission of `key` now, if that had consented."""
@@ -120,7 +125,9 @@ class MembershipPlan:
 
     def _may_join(self, key: Key) -> bool:
         state, proposal = self._study.state, self._proposal
-        if key in state.members or state.is_finished or not self._consortium.is_complete:
+        if key in state.members or state.is_closed or not self._consortium.is_complete:
+            return False
+        if state.is_finished and not self._list_same_id_keys(key):
             return False
         if state.needs_first_updates:
             # The first sum must be from the founders' sites (`first_sums.py`).

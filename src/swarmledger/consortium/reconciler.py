@@ -11,6 +11,8 @@ import math
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from swarmledger.consortium.admissions import confirm_admission_states, fetch_admission_states
 from swarmledger.consortium.consent import submit_operation
 from swarmledger.consortium.membership import (
@@ -31,6 +33,7 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.approvals import has_capacity
 from swarmledger.ledger.commands.conflicts import is_contradiction
 from swarmledger.ledger.commands.records import ChangeApprovals
+from swarmledger.ledger.commands.studies import record_finish
 from swarmledger.ledger.commands.study_records import RecordFinish, StudyProposal
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import (
@@ -41,6 +44,7 @@ from swarmledger.ledger.governance import (
     Proposal,
     RemoveMember,
     ReplaceMember,
+    SetFormatVersion,
 )
 from swarmledger.ledger.members import Member
 from swarmledger.ledger.signing import Key
@@ -108,7 +112,7 @@ class MemberReconciler(ConsortiumView):
         return is_removed and (key != root.key or has_left_study(root))
 
     def is_disconnected(self, key: Key) -> bool:
-        return self._peer.history.state.is_finished and self.has_removed(key)
+        return self._peer.history.state.is_closed and self.has_removed(key)
 
     def is_current_member(self, key: Key) -> bool:
         """A site that was offline may be about to learn of a removal."""
@@ -135,6 +139,13 @@ class MemberReconciler(ConsortiumView):
         return await self._endings.request_abandonment()
 
     def check_request(self, change: Change) -> None:
+        if isinstance(change, SetFormatVersion) and self._peer.history.state.is_finished:
+            if change.format_version > self._root.history.state.format_version:
+                raise RequestError(
+                    "invalid_proposal",
+                    "a finished study follows its consortium's format; repeat this with SITE_DIR instead of the "
+                    "study's directory",
+                )
         if isinstance(change, RemoveMember) and not change.follows_consortium and (found := self._find_study()):
             plan = MembershipPlan(self._root.history, self._peer.history, self._peer.pending, found[0])
             if successor := plan.find_successor(change.key):
@@ -159,7 +170,25 @@ class MemberReconciler(ConsortiumView):
         return next((item for item in changes if not isinstance(item, AddMember) and item.key == key), None)
 
     def is_automatic(self, change: Change) -> bool:
-        return change in self._plan_changes(self._peer.pending)
+        return change in (*self._plan_changes(self._peer.pending), *self._plan_upgrade())
+
+    def has_closing_work(self) -> bool:
+        """Return whether the finished study has yet to apply an approved change, or one of its consortium."""
+        peer = self._peer
+        has_change = bool(peer.pending.applicable or self._plan_changes(peer.pending) or self._plan_upgrade())
+        return has_change and peer.history.state.is_finished and peer.key in peer.history.state.members
+
+    async def report_finish(self, *, includes_decisions: bool) -> None:
+        """Tell the consortium what its record of the finished study lacks.
+
+        Only with `includes_decisions` is a higher count of records alone a reason for a command.
+        """
+
+        def is_reported() -> bool:
+            return self._plan_finish_record(includes_decisions) is None
+
+        if (operation := self._plan_finish_record(includes_decisions)) is not None:
+            await submit_operation(self._root, operation, is_reported)
 
     async def run(self) -> None:
         root, peer, handled_version, disconnected_members = self._root, self._peer, None, list[Member]()
@@ -189,7 +218,7 @@ class MemberReconciler(ConsortiumView):
         while True:
             if is_due():
                 version, removed = get_version(), self._record_removals()
-                if peer.history.state.is_finished and removed != disconnected_members:
+                if peer.history.state.is_closed and removed != disconnected_members:
                     disconnected_members = removed
                     peer.links.refresh_authorization()
                 try:
@@ -231,6 +260,11 @@ class MemberReconciler(ConsortiumView):
                 f"the admission of {format_list(self._outdated_names)} waits until that site is online with a release "
                 "after 0.5.0, or a majority of the members runs one; it could otherwise spend its privacy budget twice"
             )
+        if not state.is_closed and state.is_finished and (removed := self._record_removals()):
+            return (
+                f"the consortium has removed {format_list([member.name for member in removed])}, and the study has "
+                f"not applied that yet: {self.obstacle or 'see `swarmledger proposal list STUDY_DIR`'}"
+            )
         is_stalled = state.needs_first_updates and state.is_training and len(state.members) < state.min_updates
         if is_stalled and self._founder_action is not FounderAction.LOWER:
             return (
@@ -266,14 +300,12 @@ class MemberReconciler(ConsortiumView):
         root, peer = self._root, self._peer
         if (found := self._find_study()) is None:
             return
-        proposal, index = found
+        proposal, _ = found
         if peer.history.state.settings.privacy is not None:
             await self._check_joiner_releases(proposal)
         await self._update_founder_action(proposal)
-        if (state := peer.history.state).is_finished:
-            if not proposal.studies[index].final_keys and proposal.find_consent(root.key):
-                await submit_operation(root, RecordFinish(state.study_id, state.members.keys), self._is_finish_recorded)
-        elif self._plan_command(state) != (ChangeApprovals(), []):
+        await self.report_finish(includes_decisions=False)
+        if self._plan_command(peer.history.state) != (ChangeApprovals(), []):
             # A restored site would otherwise approve members that have left, or remove one that has returned.
             if not has_left_study(root):
                 await get_latest_round(root)
@@ -309,14 +341,35 @@ class MemberReconciler(ConsortiumView):
                 self._upgraded_keys.add(member.key)
         self._outdated_names = outdated_names
 
-    def _is_finish_recorded(self) -> bool:
-        found = self._find_study()
-        return found is None or bool(found[0].studies[found[1]].final_keys)
+    def _plan_finish_record(self, includes_decisions: bool) -> RecordFinish | None:
+        """Return None if the command would not change the consortium's record."""
+        root, peer, state, found = self._root, self._peer, self._peer.history.state, self._find_study()
+        if found is None or not state.is_finished or not found[0].find_consent(root.key):
+            return None
+        study, rules = found[0].studies[found[1]], root.history.state.rules
+        if study.is_deleted or (study.final_keys and peer.key not in state.members):
+            return None
+        returning_keys = study.returning_keys
+        if rules.replaces_final_keys and root.history.is_complete:
+            returning_keys = MembershipPlan(root.history, peer.history, peer.pending, found[0]).list_returning_keys()
+        operation = RecordFinish(state.study_id, state.members.keys, state.final_record_count, returning_keys)
+        result = record_finish(study, operation, rules)
+        result = result if includes_decisions else replace(result, decision_count=study.decision_count)
+        return None if result == study else operation
+
+    def _plan_upgrade(self) -> list[SetFormatVersion]:
+        """A finished study follows its consortium's format, whose upgrade has stopped every outdated site."""
+        state, root_state = self._peer.history.state, self._root.history.state
+        change = SetFormatVersion(root_state.format_version, excludes_outdated=True)
+        if not (state.is_finished and state.format_version < change.format_version and state.can_apply(change)):
+            return []
+        voter_keys = [key for key in state.members.keys if key in root_state.members]
+        return [change] if self._peer.key in voter_keys and len(voter_keys) >= state.members.majority else []
 
     def _plan_changes(self, pending: PendingProposals) -> list[MembershipChange]:
         """A removed site's ledger of the consortium has ended, so that site approves only its own removal."""
         root, peer, found = self._root, self._peer, self._find_study()
-        if found is None or peer.key not in peer.history.state.members or peer.history.state.is_finished:
+        if found is None or peer.key not in peer.history.state.members or peer.history.state.is_closed:
             return []
         is_member = root.key in root.history.state.members
         plan = MembershipPlan(root.history, peer.history, pending, found[0])
@@ -334,6 +387,7 @@ class MemberReconciler(ConsortiumView):
         pending = peer.pending if state is peer.history.state else PendingProposals(peer.history, state.command_state)
         own_changes = [proposal.change for proposal in pending.select_approved_by(peer.key).values()]
         changes, approved, errors = list[Change](self._plan_changes(pending)), list[Proposal](), []
+        changes += self._plan_upgrade()
         if self._founder_action is FounderAction.LOWER and lacks_founder(peer.history) and peer.key in state.members:
             lowering = create_lowering(state)
             if not any(is_contradiction(state.settings, lowering, other) for other in own_changes):
@@ -354,7 +408,8 @@ class MemberReconciler(ConsortiumView):
             else:
                 approved.append(proposal)
                 proposal_count += is_new
-        withdrawn = tuple(change for change in own_changes if change not in changes and self._is_obsolete(change))
+        obsolete = (change for change in own_changes if change not in changes and self._is_obsolete(change))
+        withdrawn = tuple(filter(state.can_apply, obsolete))
         for deferred, removal in self._list_due_removals(state):
             withdrawn += (deferred,)
             proposal = pending.select_proposal(removal)

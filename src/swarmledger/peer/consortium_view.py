@@ -15,7 +15,7 @@ class ConsortiumView:
         return False
 
     def is_disconnected(self, key: Key) -> bool:
-        """Return whether the consortium has removed `key` and the study has finished. Its copies do not count."""
+        """Return whether the consortium has removed `key` and no entry can follow. Its copies do not count."""
         return False
 
     def is_current_member(self, key: Key) -> bool:

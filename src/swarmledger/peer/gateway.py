@@ -12,7 +12,7 @@
 Only members, learners and evaluators may use relays and send large frames.
 
 A member that the consortium has removed gets no published model, and may sign only what its removal needs. A finished
-study cannot remove it, and so treats it as a former member whose messages never arrive.
+study of format 5 cannot remove it, and so treats it as a former member whose messages never arrive.
 """
 
 import functools

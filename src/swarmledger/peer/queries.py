@@ -124,7 +124,7 @@ async def are_decisions_stored(peer: Peer, copy_count: int) -> bool:
                     peer.stepper.wake()
             await asyncio.sleep(detector.heartbeat_seconds)
 
-    keys = (key for key in state.members.keys if not peer.consortium.is_disconnected(key))
+    keys = (key for key in state.members.keys if not peer.consortium.has_removed(key))
     polls = [peer.tasks.start_task(poll_member(key)) for key in keys]
     try:
         return await peer.stepper.wait_until(lambda: len(holder_keys) >= copy_count, detector.timeout_seconds)

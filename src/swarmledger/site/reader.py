@@ -137,7 +137,8 @@ class SiteReader:
         if (self.site.path / ABANDONED_NAME).exists():
             return False
         if content.isdigit():
-            return not state.is_finished or len(self.decisions) < int(content)
+            record_count = state.final_record_count - len(state.decisions) + len(self.decisions)
+            return not state.is_finished or record_count < int(content)
         return not state.is_finished and self.stored_key in state.members.keys
 
     def _read_pending_records(self, database: Database, decisions: tuple[CommittedDecision, ...]) -> None:

@@ -191,7 +191,7 @@ def delete_models(path: Path) -> int:
 
 
 def record_final_decisions(path: Path, decision_count: int) -> None:
-    """Tell offline commands that this site's ledger needs the finish, and `decision_count` decisions after that."""
+    """Tell offline commands that this site's ledger needs the finish, and `decision_count` records after that."""
     if (path / directory.DELETED_NAME).read_bytes() != (content := str(decision_count).encode()):
         write_file(path / directory.DELETED_NAME, content, overwrite=True)
 

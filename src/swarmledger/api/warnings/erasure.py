@@ -42,7 +42,10 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
         if (alert := _check_state(view)) is None:
             age_seconds = max_age_seconds + peer.now - started_at
             copy_count = _count_required_copies(view) if is_erasing else 0
-            safe_ids, is_verifying = await peer.copy_survey.find_safe_copies(unsafe_ids, age_seconds, copy_count)
+            removed_keys = list(filter(peer.consortium.has_removed, view.state.members.keys)) if is_erasing else ()
+            safe_ids, is_verifying = await peer.copy_survey.find_safe_copies(
+                unsafe_ids, age_seconds, copy_count, excluded_keys=removed_keys
+            )
             if not (unsafe_ids := unsafe_ids - safe_ids):
                 score_alerts = await _check_decision_copies(peer, copy_count)
                 return CheckResult(_find_faults(create_view(peer)) or score_alerts)

@@ -95,7 +95,7 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
             case _ if isinstance(operation, StudyOperation):
                 signer = members.get_member(command.signer)
                 signer = replace(signer, address=addresses.get(signer.key, signer.address))
-                studies = apply_study_operation(studies, members, signer, operation)
+                studies = apply_study_operation(studies, members, signer, operation, context.rules)
             case _ if isinstance(operation, StatisticOperation):
                 statistics = apply_statistic_operation(context, statistics, command.signer, operation)
             case _ if isinstance(operation, ModelOperation):

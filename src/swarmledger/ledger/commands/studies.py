@@ -7,7 +7,7 @@
 | `RenewConsent` | The signer has consented, and the studies are not founded |
 | `DeclineStudies` | The signer is invited, and is no participant of founded studies |
 | `FoundStudies` | Its consents are the current ones: a majority of the invited, and at least `min_founder_count` |
-| `RecordFinish` | The signer has consented to the study |
+| `RecordFinish` | The signer has consented to the study. Its keys replace those of a report that is not later. |
 | `SetDeletionApproval` | The signer is a member of the finished study. `count_required_deletions` delete it. |
 | `SetExtensionApproval` | The signer takes part in founded studies. A majority of such sites invites the member. |
 | `RecordExclusions` | The signer has consented. A later position replaces the keys, and an equal one adds to them. |
@@ -147,10 +147,12 @@ def count_required_deletions(study: StudyRecord, members: MemberSet) -> int:
     return min(len(study.final_keys) // 2 + 1, len(list_deletion_voters(study, members)))
 
 
-def apply_study_operation(catalog: Catalog, members: MemberSet, signer: Member, operation: StudyOperation) -> Catalog:
+def apply_study_operation(
+    catalog: Catalog, members: MemberSet, signer: Member, operation: StudyOperation, rules: FormatRules
+) -> Catalog:
     """`signer` has the site's current address."""
     if not isinstance(operation, ProposeStudies):
-        return tuple(filter(None, (_apply_to_proposal(item, members, signer, operation) for item in catalog)))
+        return tuple(filter(None, (_apply_to_proposal(item, members, signer, operation, rules) for item in catalog)))
     claims = operation.data_set_claims or [DataSetClaim()] * len(operation.names)
     fields = zip(operation.names, operation.draft_hashes, claims, strict=True)
     proposal = StudyProposal(
@@ -184,14 +186,14 @@ def follow_members(catalog: Catalog, members: MemberSet, applied: Iterable[Propo
 
 
 def _apply_to_proposal(
-    proposal: StudyProposal, members: MemberSet, signer: Member, operation: StudyOperation
+    proposal: StudyProposal, members: MemberSet, signer: Member, operation: StudyOperation, rules: FormatRules
 ) -> StudyProposal | None:
     """Return None if the proposal ends."""
     key = signer.key
     if isinstance(operation, _FoundedStudyOperation):
         if not (proposal.founder_count and any(item.study_id == operation.study_id for item in proposal.studies)):
             return proposal
-        studies = (_apply_to_study(proposal, study, members, key, operation) for study in proposal.studies)
+        studies = (_apply_to_study(proposal, study, members, key, operation, rules) for study in proposal.studies)
         proposal = replace(proposal, studies=tuple(studies))
         if isinstance(operation, RecordExclusions):
             return replace(proposal, extensions=tuple(_prune_extensions(proposal, members)))
@@ -254,6 +256,7 @@ def _apply_to_study(
     members: MemberSet,
     key: Key,
     operation: _FoundedStudyOperation,
+    rules: FormatRules,
 ) -> StudyRecord:
     if study.study_id != operation.study_id or study.is_deleted:
         return study
@@ -264,15 +267,7 @@ def _apply_to_study(
     if isinstance(operation, SetAbandonmentApproval):
         return _set_abandonment_approval(proposal, study, key, operation.is_approved)
     if isinstance(operation, RecordFinish):
-        final_keys, decision_count = (
-            study.final_keys or operation.final_keys,
-            max(study.decision_count, operation.decision_count),
-        )
-        return (
-            replace(study, final_keys=final_keys, decision_count=decision_count)
-            if proposal.find_consent(key)
-            else study
-        )
+        return record_finish(study, operation, rules) if proposal.find_consent(key) else study
     if key not in study.final_keys:
         return study
     other_keys = tuple(item for item in study.deletion_keys if item != key)
@@ -300,6 +295,17 @@ def _set_abandonment_approval(proposal: StudyProposal, study: StudyRecord, key: 
     if key in study.abandonment_keys and not proposal.list_missing_abandonment_keys(study):
         return replace(study, final_keys=study.abandonment_keys, abandonment_keys=(), is_abandoned=True)
     return study
+
+
+def record_finish(study: StudyRecord, operation: RecordFinish, rules: FormatRules) -> StudyRecord:
+    """A change of the study's members ends a pending deletion, which it must not complete."""
+    if rules.replaces_final_keys and operation.decision_count >= study.decision_count:
+        deletion_keys = study.deletion_keys if operation.final_keys == study.final_keys else ()
+        study = replace(
+            study, final_keys=operation.final_keys, returning_keys=operation.returning_keys, deletion_keys=deletion_keys
+        )
+    decision_count = max(study.decision_count, operation.decision_count)
+    return replace(study, final_keys=study.final_keys or operation.final_keys, decision_count=decision_count)
 
 
 def _end_approvals(study: StudyRecord, members: MemberSet) -> StudyRecord:

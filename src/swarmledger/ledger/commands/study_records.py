@@ -21,7 +21,7 @@ class StudyRecord(Record, frozen=True):
     """The members that approve the deletion of its models."""
     is_deleted: bool = False
     decision_count: int = 0
-    """The most decisions after the finish that a member has reported. A suspended peer with fewer must catch up."""
+    """The highest `StudyState.final_record_count` that a member has reported. A suspended peer must catch up to it."""
     data_set_hash: bytes = b""
     """That of `privacy.data_set`, if the study has a budget."""
     excluded_keys: tuple[Key, ...] = ()
@@ -31,6 +31,12 @@ class StudyRecord(Record, frozen=True):
     """The participants that have asked to finish the study while it had no majority."""
     is_abandoned: bool = False
     """Whether all of them have. They are then the `final_keys`, and the study's own ledger has no finish."""
+    returning_keys: tuple[Key, ...] = ()
+    """The consortium's members that the finished study would admit, because their sites were its members."""
+
+    def is_open_to(self, key: Key) -> bool:
+        """Return whether the finish still permits the admission of `key`."""
+        return not self.final_keys or (key in self.returning_keys and not self.is_deleted)
 
     def has_source(self, key: Key) -> bool:
         """Return False if the site of `key` would get no entry and no model into a new directory."""
@@ -75,6 +81,9 @@ class StudyProposal(Record, frozen=True):
     @property
     def is_finished(self) -> bool:
         return all(study.final_keys for study in self.studies)
+
+    def is_open_to(self, key: Key) -> bool:
+        return any(study.is_open_to(key) for study in self.studies)
 
     def is_invited(self, key: Key) -> bool:
         return not self.invited_keys or key in self.invited_keys
@@ -153,6 +162,7 @@ class RecordFinish(Record, frozen=True, tag=24):
     study_id: bytes
     final_keys: tuple[Key, ...]
     decision_count: int = 0
+    returning_keys: tuple[Key, ...] = ()
 
 
 class SetDeletionApproval(Record, frozen=True, tag=25):

@@ -63,6 +63,10 @@ class FormatRules:
         self.has_closing_entries = version >= 6
         """Entries without updates follow the finish. Before, only an upgrade does (`format_5_upgrade.py`)."""
         self.has_model_drops = version >= 6
+        self.replaces_final_keys = version >= 6
+        """Of a consortium: its record of a finished study follows that study's closing entries."""
+        self.awaits_interrupted_scores = version >= 6
+        """`keep_best` keeps the model after each member's newest scored one, without a timeout."""
         self.limits_update_weights = version >= 6
         """A distant step is scaled down, and a dominant masked update counts less (`ledger/update_weights.py`)."""
         self.limits_dither = version >= 6
