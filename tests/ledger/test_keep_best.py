@@ -99,6 +99,27 @@ def test_missing_score_is_awaited_longer_from_a_member_that_reports(second_auc, 
     assert commit_rounds(study, 1, 0.5, second_auc) == [0]
 
 
+@pytest.mark.parametrize(("format_version", "is_retained"), [(5, False), (6, True)])
+def test_model_that_a_site_scores_after_a_long_outage_is_retained(format_version, is_retained):
+    study = Study(2, format_version, retention={"keep_best": KEEP_BEST})
+    commit_round(study, 0.8, 0.6)
+    commit_round(study, 0.79, None)
+    commit_rounds(study, 2 * MAX_SCORE_TIMEOUT_MERGES, 0.5, None)
+    commit_round(study, 0.5, 0.5, evaluations=(study.create_evaluation(1, 1, auc=0.9),))
+    assert find_best_round(study) == 1 and (1 in commit_rounds(study, 3, 0.5, 0.5)) == is_retained
+
+
+def test_members_that_stop_reporting_keep_a_bounded_number_of_models(monkeypatch):
+    monkeypatch.setattr(keep_best, "MAX_INTERRUPTED_MODEL_COUNT", 3)
+    study = Study(6, retention={"keep_best": KEEP_BEST})
+    for site_count in range(6, 0, -1):
+        commit_round(study, *[site_count / 10] * site_count)
+    # Site 0 still reports, and the model that it has yet to score takes the third slot.
+    assert commit_rounds(study, 2 * MAX_SCORE_TIMEOUT_MERGES, 0.1) == [0, 4, 5]
+    study.commit_change(RemoveMember("site-1", study.keys[1]))
+    assert commit_rounds(study, SCORE_TIMEOUT_MERGES + 1, 0.1) == [0, 4]
+
+
 def test_cycle_of_comparisons_names_and_keeps_the_fully_scored_winner():
     study = Study(5, retention={"keep_best": KEEP_BEST})
     for aucs in ([0.8] * 3 + [0.95] * 2, [0.81] * 3, [0.82] * 3 + [0.6] * 2):
@@ -119,7 +140,9 @@ def test_only_a_model_with_as_many_sites_displaces_another(first, second, expect
     study = Study(retention={"keep_best": KEEP_BEST})
     commit_round(study, *first)
     commit_round(study, *second)
-    assert commit_rounds(study, 2 * SCORE_TIMEOUT_MERGES) == expected_rounds and find_best_round(study) == best_round
+    # The sites stop reporting, so the model of round 2 awaits their scores.
+    assert commit_rounds(study, 2 * SCORE_TIMEOUT_MERGES) == [*expected_rounds, 2]
+    assert find_best_round(study) == best_round
 
 
 def test_revert_to_an_old_periodic_model_finds_the_best_earlier_one_retained():

@@ -26,6 +26,8 @@ from swarmledger.ledger.signing import Key
 
 MAX_SCORE_TIMEOUT_MERGES = 100
 """How long a missing score of a member that still reports is awaited. It bounds that member's use of disk space."""
+MAX_INTERRUPTED_MODEL_COUNT = 20
+"""How many models stay for members that have stopped reporting. The newest ones are chosen."""
 
 
 class BestModelsState(msgspec.Struct):
@@ -39,6 +41,8 @@ class BestModelsState(msgspec.Struct):
     last_format_3_round: int = -1
     inherited_hashes: set[bytes] = set()
     """The best models by an earlier format's rule. Only newer models displace them, so an upgrade prunes none."""
+    scored_rounds: dict[Key, int] = {}
+    """The newest origin round of which an entry of format 6 has recorded a score by each key."""
 
 
 class Selection:
@@ -174,8 +178,10 @@ class BestModels:
         reports = [(item.signer, item.round) for item in entry.list_evaluations() if not item.is_evaluator]
         reports += ((item.signer, entry.round - 1) for item in entry.updates if item.base_model_metrics)
         for key, round_number in reports:
-            state.report_rounds[key] = entry.round
-            self._candidates.pop(self._scoreboard.origin_rounds[round_number], None)
+            state.report_rounds[key], origin_round = entry.round, self._scoreboard.origin_rounds[round_number]
+            self._candidates.pop(origin_round, None)
+            if entry.rules.awaits_interrupted_scores:
+                state.scored_rounds[key] = max(origin_round, state.scored_rounds.get(key, 0))
 
     def create_selection(
         self,
@@ -218,7 +224,17 @@ class BestModels:
         # A revert to the oldest model of `keep_last` would undo the newer ones, so they displace no model yet.
         open_hashes = set(newest_hashes[:-1])
         open_hashes.update(key for key, rounds in models.items() if not is_metric_known or is_score_awaited(rounds))
+        open_hashes.update(self._list_interrupted_models(model_hashes, members))
         return Selection(scoreboard, self.state, policy, models, model_hashes, open_hashes, load_candidate)
+
+    def _list_interrupted_models(self, model_hashes: Mapping[int, bytes], members: MemberSet) -> list[bytes]:
+        """A site that goes offline may hold the model after its newest scored one, and send that score at any time."""
+        origin_rounds, scored_rounds = self._scoreboard.origin_rounds, self.state.scored_rounds
+        rounds = []
+        for scored_round in sorted({scored_rounds[key] for key in members.keys if key in scored_rounds}):
+            later_rounds = range(scored_round + 1, len(origin_rounds))
+            rounds.append(next((number for number in later_rounds if origin_rounds[number] == number), -1))
+        return [model_hashes[number] for number in rounds if number in model_hashes][-MAX_INTERRUPTED_MODEL_COUNT:]
 
     def _count_merges_after(self, round_number: int) -> int:
         """Return the number of merges after `round_number` and before the last added entry."""
