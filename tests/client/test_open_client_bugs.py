@@ -18,7 +18,6 @@ def peer(start_fake_peer):
     return start_fake_peer(safetensors.numpy.save({"weight": np.zeros(4, "f4")}), auto_commit=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="every `pruned` counts as a race with retention")
 def test_get_model_does_not_repeat_its_request_for_a_deleted_model(peer, monkeypatch):
     monkeypatch.setattr(peer, "commit", lambda: None)
     peer.download_faults = ["prune"] * 20

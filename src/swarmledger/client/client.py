@@ -138,15 +138,18 @@ class Client:
         With a `destination`, the model overwrites those arrays. After an error they may hold a part of it.
         """
         backoff, receive_weights = Backoff(timeout_seconds), self._select_receiver(destination)
+        selected_round = pruned_round = None
         while True:
             try:
                 connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
                 selected_round = self._get_latest_round(connection) if round_number is None else round_number
                 return download_model(connection, selected_round, 0, receive_weights)
             except SwarmLedgerError as error:
-                # Retention can prune the newest model between the two requests.
-                is_overtaken = round_number is None and isinstance(error, HttpStatusError) and error.code == "pruned"
-                if not is_overtaken or backoff.is_expired:
+                # Retention can prune the newest model between the two requests. The next one is then a later round's.
+                is_pruned = round_number is None and isinstance(error, HttpStatusError) and error.code == "pruned"
+                if is_pruned and selected_round != pruned_round and not backoff.is_expired:
+                    pruned_round = selected_round
+                else:
                     backoff.handle_error(error)
 
     def submit_evaluation(
