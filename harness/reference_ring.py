@@ -159,7 +159,7 @@ def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base
     if not is_format_2:
         difference = difference.clip(-(2.0**200), 2.0**200)
     if run.segment is None:
-        factor = weight / _get_vector_step(scale, run) * (1 - 2.0**-48)
+        factor = weight / _get_vector_step(scale, run, base) * (1 - 2.0**-48)
         limit = float((WIDE_CODE_UNIT - 1) * (1 if is_format_2 else WIDE_CODE_UNIT))
         return np.array([int(value) for value in _scale_difference(difference, factor, limit)], object)
     rotated = _scale_difference(difference, weight / scale["steps"][run.segment], 2.0**30).astype(np.float32)
@@ -188,7 +188,7 @@ def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array
         return (-(-sums // len(entry["updates"]))).astype(base.dtype)
     scale, total_sample_count = entry["ring_scale"], sum(map(get_merged_sample_count, entry["updates"]))
     if run.segment is None:
-        factor = _get_vector_step(scale, run) / total_sample_count
+        factor = _get_vector_step(scale, run, base) / total_sample_count
         mean = sums.astype(np.float64) * factor
         value = base.astype(np.float64) + mean
         is_zero = (mean > 0) & (value < 0) & (-value <= len(entry["updates"]) * factor + mean * 2.0**-47)
@@ -253,8 +253,10 @@ def _scale_difference(difference: Array, factor: float, limit: float) -> Array:
         return (difference * factor).clip(-limit, limit)
 
 
-def _get_vector_step(scale: Mapping[str, Any], run: Run) -> float:
-    return float(scale["vector_step"] if "vector_step" in scale else scale["vector_steps"][run.vector])
+def _get_vector_step(scale: Mapping[str, Any], run: Run, base: Array) -> Any:
+    step = float(scale["vector_step"] if "vector_step" in scale else scale["vector_steps"][run.vector])
+    large_steps = scale.get("large_value_steps")
+    return np.where(abs(base.astype(np.float64)) > 2**24, large_steps[run.vector], step) if large_steps else step
 
 
 def _get_update_fields(entry: Mapping[str, Any], member_name: str) -> Any:

@@ -19,3 +19,7 @@
 ## The refusal stopped a valid training
 
 A model acting as tester of secure sums found this before the release. BatchNorm on unnormalized features had variances of 1e10, and one feature was constant. Its variance decayed toward 0, so the peer refused the update of round 4, while 0.5.0 trained on. A statistic is now exempt if at least half of its elements are large. Exempting every statistic would let one huge feature silently stop the others' statistics. `tests/peer/test_large_vector_values.py` has both cases.
+
+## Format 6 has no refusal
+
+The elements above 2^24 in the base model get their own peak and their own step. Both kinds of element are then accurate beside mask values from 1e8 to 1e38 (`test_vector_with_a_decaying_mask_value_is_trained_in_a_secure_round`). A scale has the second steps only while a large value changes. A unit for each element, from its exponent, was rejected without a prototype: an ordinary element that jumps would then make the large ones inaccurate.

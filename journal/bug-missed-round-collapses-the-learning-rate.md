@@ -10,6 +10,6 @@
 
 **Cost.** After an absence, trainers of 0.5.0 compute other scores, so the sites' rates agree only if all trainers are upgraded. A revert fetches the remaining entries again.
 
-**Open.** Trainers of both releases can agree only if the later ones use the old mean while an old one runs, and all switch in one round. The scores are replayed from the ledger, and no field of an update names the trainer's release. A peer's release does not tell its trainer's, and using the old mean in every format 5 study would restore this bug for all. [Format 6](format-6.md) can select the rule, because 0.5.0 cannot join such a study.
+**Open.** Trainers of both releases can agree only if the later ones use the old mean while an old one runs, and all switch in one round. The scores are replayed from the ledger, and no field of an update names the trainer's release. A peer's release does not tell its trainer's, and using the old mean in every format 5 study would restore this bug for all. [Format 6 does not help](format-6-merges.md#not-done).
 
 **Test.** `test_round_without_the_hardest_site_reduces_no_rate`, `test_pooled_score_falls_while_each_sites_score_does_whoever_takes_part`

@@ -42,7 +42,7 @@ A site with 52% of the samples outweighs the rest of its group this many times, 
 | 65 | 6.5 | 45 | 286 |
 | 200 | 11 | 127 | 1,305 |
 
-The group's owners would read that site's update to within 2%, so no merge with it is safe. Merging only the other groups would drop over half of the data in every round while the study seems to advance. So the round merges no such layer, and the warning names the remedy, which is equal steps.
+The group's owners would read that site's update to within 2%, so no merge with it is safe. Merging only the other groups would drop over half of the data in every round while the study seems to advance. So a round of format 5 merges no such layer, and the warning names the remedy, which is equal steps. Format 6 [lowers that site's weight](bug-dominant-site-stops-secure-merges.md).
 
 ## Other open leaks
 

@@ -126,7 +126,7 @@ FORMAT_2_SCALE = msgspec.msgpack.encode({"steps": [1.0], "vector_step": 1.0, "li
 
 def create_list(study, scale):
     """Each of the three updates has one sample, and a rotated difference whose summary bounds it by 1."""
-    amplitudes = encode_summary(RingLayout(MATRIX_LAYOUT), [Measurement([1.0], [0.9], [], [], [])])
+    amplitudes = encode_summary(RingLayout(MATRIX_LAYOUT), [Measurement([1.0], [0.9], [], [], [], [])])
     updates = tuple(replace(item, sample_count=1, amplitudes=amplitudes) for item in create_updates(study, [0, 1, 2]))
     return MaskedList(updates, (), scale, bytes(3), ())
 

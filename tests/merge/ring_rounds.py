@@ -35,8 +35,9 @@ class RingRound:
     ):
         self.base, self.layout = base, create_layout(base)
         rule = "clipped_mean" if clip_distance else "mean"
-        limits_dither = get_format_rules(format_version).limits_dither
-        self.codec = RingCodec(self.layout, rule, clip_distance, seed, code_bits, merged_encoding, True, limits_dither)
+        rules = get_format_rules(format_version)
+        flags = True, rules.limits_dither, rules.separates_large_values
+        self.codec = RingCodec(self.layout, rule, clip_distance, seed, code_bits, merged_encoding, *flags)
         self.entry = {"merge": rule, "clip_distance": clip_distance, "parent_hash": seed.hex()}
         self.entry |= {"secure_aggregation": True, "format_version": format_version, "compression": merged_encoding}
         self.base_chunks = split_chunks(self.layout, base)

@@ -252,17 +252,29 @@ def test_matrix_with_large_constants_is_trained_or_withheld(encoding, dtype_name
 
 @pytest.mark.parametrize("dtype_name", ["F32", "F64"])
 @pytest.mark.parametrize("exponent", range(8, 39, 2))
-def test_vector_with_a_decaying_mask_value_is_trained_or_refused_in_a_secure_round(dtype_name, exponent):
+def test_vector_with_a_decaying_mask_value_is_trained_in_a_secure_round(dtype_name, exponent):
+    (base, *updates), is_large = create_models_with_constants(dtype_name, (700,), -(10.0**exponent), 0)
+    for update in updates:
+        update["w"][is_large] *= 0.999
+    merged = merge_updates(SECURE_ENCODINGS[0], base, updates)
+    for is_selected, max_error in ((is_large, 1e-4), (~is_large, 1e-6)):
+        models = [{"w": item["w"][is_selected]} for item in (base, *updates, merged)]
+        assert measure_relative_error(models[0], models[1:-1], models[-1]) < max_error
+
+
+@pytest.mark.parametrize("dtype_name", ["F32", "F64"])
+@pytest.mark.parametrize("exponent", range(8, 39, 2))
+def test_vector_with_a_decaying_mask_value_is_trained_or_refused_in_format_5(dtype_name, exponent):
     (base, *updates), is_constant = create_models_with_constants(dtype_name, (700,), -(10.0**exponent), 0)
     for update in updates:
         update["w"][is_constant] *= 0.999
-    ring_round = RingRound(base, updates)
+    ring_round = RingRound(base, updates, format_version=5)
     for chunks in ring_round.chunks.values():
         results = ring_round.codec.measure_chunks(dict(enumerate(chunks)), ring_round.base_chunks, 1)
         refusal = pytest.raises(SchemaError, match="tensor 'w' has a large value that changes")
         with refusal if exponent > 14 else contextlib.nullcontext():
             check_vector_resolution(RingLayout(ring_round.layout), [item.measurement for item in results.values()])
     if exponent <= 14:
-        merged = merge_updates(SECURE_ENCODINGS[0], base, updates)
+        merged = RingRound(base, updates, SAMPLE_COUNTS, format_version=5).merge_updates()
         models = [{"w": item["w"][~is_constant]} for item in (base, *updates, merged)]
         assert measure_relative_error(models[0], models[1:-1], models[-1]) < 0.05

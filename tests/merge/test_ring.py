@@ -456,7 +456,7 @@ def test_the_summary_of_1000_tensors_has_less_than_a_byte_for_each():
     peaks = run_amplitudes * generator.uniform(4.2, 4.9, len(run_sizes))
     vector_peaks = amplitudes[layout.run_vectors]
     roundings, changes = [(peak, 0) for peak in vector_peaks], [(0, peak) for peak in vector_peaks]
-    measurement = Measurement(run_sizes * run_amplitudes**2, peaks, vector_peaks, roundings, changes)
+    measurement = Measurement(run_sizes * run_amplitudes**2, peaks, vector_peaks, roundings, changes, 0 * vector_peaks)
     assert len(encode_summary(layout, [measurement])) < 900
 
 

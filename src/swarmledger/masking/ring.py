@@ -103,6 +103,7 @@ class RoundRing:
                 settings.merged_encoding,
                 self._has_row_flags,
                 state.rules.limits_dither,
+                state.rules.separates_large_values,
             )
             for bits in {code_bits, NARROW_CODE_BITS if may_start_narrow else code_bits}
         }

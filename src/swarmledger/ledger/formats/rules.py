@@ -71,6 +71,8 @@ class FormatRules:
         """A distant step is scaled down, and a dominant masked update counts less (`ledger/update_weights.py`)."""
         self.limits_dither = version >= 6
         """An element of a masked 16-bit matrix gets no dither if its spacing is far above the largest change."""
+        self.separates_large_values = version >= 6
+        """The large values of a masked vector, such as a mask's, have a step of their own."""
         self.requires_shrinkage_rule = version >= 6
         """Voters require that a shrunk step hides no other. Before, a leader of 0.5.0 counts it as trained."""
         self.keeps_pruned_zeros = version >= 6

@@ -84,6 +84,7 @@ class RingCodec:
         merged_encoding: str = "int8",
         has_row_flags: bool = True,
         limits_dither: bool = False,
+        separates_large_values: bool = False,
     ) -> None:
         rule = create_rule(rule_name, clip_distance)
         if not isinstance(rule, MeanRule):
@@ -92,6 +93,7 @@ class RingCodec:
         self.merged_encoding = merged_encoding
         self._has_row_flags = has_row_flags
         self._limits_dither = limits_dither
+        self._separates_large_values = separates_large_values
         self._layout = layout
         self._rule = rule
         self._ring_layout = get_ring_layout(layout)
@@ -154,7 +156,7 @@ class RingCodec:
         for (index, job), lane_sum in zip(jobs.items(), lane_sums, strict=True):
             figures: list[Any] = job.figures.tolist()
             squared_distance = self._validate_chunk(index, job.chunk, job.base, sample_count, sum(figures[::2]))
-            measurement = Measurement(figures[::2], figures[1::2], [], [], [])
+            measurement = Measurement(figures[::2], figures[1::2], [], [], [], [])
             if self._ring_layout.vector_runs[index]:
                 differences = self._measure_vectors(measurement, index, job.chunk, job.base)
                 if scale:
@@ -198,6 +200,10 @@ class RingCodec:
         if actual != expected:
             raise SchemaError(
                 f"the ring scale's code_bits, steps and vector_steps number {actual}, expected {expected}"
+            )
+        if len(scale.large_value_steps) not in (0, self._separates_large_values * self._ring_layout.vector_count):
+            raise SchemaError(
+                f"the ring scale has an invalid count of {len(scale.large_value_steps)} large_value_steps"
             )
         if scale.format_version >= 4 and scale.has_row_flags != self._has_row_flags:
             raise SchemaError(f"the ring scale's has_row_flags is {scale.has_row_flags}, expected the opposite")
@@ -277,7 +283,7 @@ class RingCodec:
             elif vector_run.vector is None:
                 merged = vectors.merge_integers(run_sums, run_base, update_count)
             else:
-                factor = scale.vector_steps[vector_run.vector] / total_sample_count
+                factor = _select_vector_steps(scale, vector_run.vector, run_base) / total_sample_count
                 merged = vectors.merge_floats(
                     run_sums, run_base, factor, update_count if scale.format_version >= 4 else None
                 )
@@ -321,9 +327,16 @@ class RingCodec:
             if run.vector is not None:
                 values, base_values = _view_vector(run, chunk), _view_vector(run, base)
                 difference = vectors.subtract_with_dither(values, base_values, vectors.create_vector_noise(values))
-                measurement.vector_peaks.append(float(np.abs(difference).max(where=values != base_values, initial=0)))
+                changes = np.where(values != base_values, np.abs(difference), 0.0)
+                is_large = vectors.find_large_values(base_values) & self._separates_large_values
+                measurement.vector_peaks.append(float(changes.max(where=~is_large, initial=0)))
+                measurement.large_value_peaks.append(float(changes.max(where=is_large, initial=0)))
                 measurement.vector_roundings.append(vectors.measure_rounding(values, base_values))
-                measurement.vector_changes.append(vectors.measure_changes(run.name, values, base_values))
+                measurement.vector_changes.append(
+                    (0.0, 0.0)
+                    if self._separates_large_values
+                    else vectors.measure_changes(run.name, values, base_values)
+                )
                 differences[run.vector] = difference
         return differences
 
@@ -350,7 +363,7 @@ class RingCodec:
                     _view_vector(run, chunk), _view_vector(run, base), is_counter=run.is_counter
                 )
             else:
-                factor = weight / scale.vector_steps[run.vector]
+                factor = weight / _select_vector_steps(scale, run.vector, _view_vector(run, base))
                 wide_codes[run.lane_range] = vectors.encode_floats(vector_differences[run.vector], factor)
         return wide_codes
 
@@ -375,6 +388,12 @@ def _merge_index_run(
         return base
     # The index codes of several groups cancel only modulo the size of a lane.
     return vectors.merge_integers(lanes.wrap_lanes(sums), base, update_count)
+
+
+def _select_vector_steps(scale: RingScale, vector: int, base: NDArray[Any]) -> float | NDArray[np.float64]:
+    if not scale.large_value_steps:
+        return scale.vector_steps[vector]
+    return np.where(vectors.find_large_values(base), scale.large_value_steps[vector], scale.vector_steps[vector])
 
 
 def _view_vector(run: VectorRun, chunk: Buffer) -> NDArray[Any]:

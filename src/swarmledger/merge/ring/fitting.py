@@ -118,7 +118,8 @@ class ScaleFitter:
         steps = np.array(scale.steps)
         if bound_code_sums(updates, steps).max(initial=0) > get_max_code_sum(self._code_bits):
             return False
-        vector_codes = updates.vector_peaks.max(axis=0, initial=0) / scale.vector_steps
+        part_steps = scale.vector_steps + (scale.large_value_steps or scale.vector_steps)
+        vector_codes = updates.vector_part_peaks.max(axis=0, initial=0) / part_steps
         if np.any((vector_codes > MAX_FLOAT_CODE) | ((vector_codes > 0) & (vector_codes < _MIN_VECTOR_CODE))):
             return False
         allowed_errors = growth * MAX_RELATIVE_ERROR * updates.norms.sum(axis=0)
@@ -168,7 +169,8 @@ class ScaleFitter:
         is_changed = layout.sum_by_matrix(updates.peaks.sum(axis=0)) > 0
         steps = np.maximum(min_steps, _round_down(min_steps * headrooms[layout.segment_matrices], _STEP_BITS))
         steps *= is_changed[layout.segment_matrices]
-        vector_steps = _round_down(updates.vector_peaks.max(axis=0, initial=0) / _FITTED_VECTOR_CODE, 1)
+        part_steps = _round_down(updates.vector_part_peaks.max(axis=0, initial=0) / _FITTED_VECTOR_CODE, 1)
+        vector_steps, large_value_steps = np.split(part_steps, 2)
         typical_peak = _find_typical_value(updates.peaks.max(axis=0, initial=0), 1.0)
         counts = {**self._known_counts, **updates.sample_counts}
         min_count = _MIN_RECORDED_SHARE * sum(counts.values())
@@ -180,6 +182,7 @@ class ScaleFitter:
             is_replacement,
             SCALE_FORMAT_VERSION,
             has_row_flags=self._has_row_flags,
+            large_value_steps=_complete_steps(large_value_steps, 1.0) if large_value_steps.any() else [],
         )
 
     def _estimate_growth(self, updates: WeightedUpdates) -> float:

@@ -35,6 +35,7 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     `index_sites` are the sites that change the index tensors, if they are a majority of the list (vectors.py).
     `has_row_flags` (rows.py) is false until a study's first entry of format 4, because they enlarge the payloads.
     `max_sample_counts` and `step_scales` have the limits of `ledger/update_weights.py`, by member name.
+    `large_value_steps` is empty, or replaces `vector_steps` for the large values of the base (vectors.py).
     """
 
     code_bits: int
@@ -49,6 +50,7 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     has_row_flags: bool = False
     max_sample_counts: dict[str, Annotated[int, msgspec.Meta(ge=1)]] = {}
     step_scales: dict[str, Annotated[float, msgspec.Meta(gt=0, le=1)]] = {}
+    large_value_steps: list[Step] = []
 
     def limit_sample_count(self, member_name: str, sample_count: int) -> int:
         return min(sample_count, self.max_sample_counts.get(member_name, sample_count))
@@ -66,6 +68,7 @@ class WeightedUpdates(NamedTuple):
     norms: FloatArray
     vector_peaks: FloatArray
     trained_vector_peaks: FloatArray
+    vector_part_peaks: FloatArray
 
     def find_max_group_sums(self, values: FloatArray) -> FloatArray:
         """Add the rows of each group, and return the largest sum in each column."""

@@ -90,19 +90,23 @@ def measure_rounding(values: NDArray[Any], base: NDArray[Any]) -> tuple[float, f
     return float(changes.max(where=is_beyond_precision, initial=0)), noise_epsilon * min(float(magnitudes.max()), 1.0)
 
 
+def find_large_values(base: NDArray[Any]) -> NDArray[np.bool]:
+    return np.asarray(np.abs(base, dtype=np.float64) > _MAX_ORDINARY_MAGNITUDE)
+
+
 def measure_changes(name: str, values: NDArray[Any], base: NDArray[Any]) -> tuple[float, float]:
     """Return the largest change of the elements that are large values in `base`, and that of the other elements.
 
     A statistic of unnormalized inputs has no mask. If most of its elements are large, all of them count as ordinary.
     """
     changes = np.abs(np.subtract(values, base, dtype=np.float64))
-    is_large = np.abs(base, dtype=np.float64) > _MAX_ORDINARY_MAGNITUDE
+    is_large = find_large_values(base)
     if is_statistic_name(name) and 2 * np.count_nonzero(is_large) >= len(base):
         return 0.0, float(changes.max())
     return float(changes.max(where=is_large, initial=0)), float(changes.max(where=~is_large, initial=0))
 
 
-def encode_floats(differences: NDArray[np.float64], factor: float) -> NDArray[np.int64]:
+def encode_floats(differences: NDArray[np.float64], factor: float | NDArray[np.float64]) -> NDArray[np.int64]:
     """Return the high lanes and then the low lanes. `factor` is the update's weight divided by the vector's step.
 
     The high lane is rounded to nearest, so that the sum of the low lanes does not count the sites' signs.
@@ -112,7 +116,9 @@ def encode_floats(differences: NDArray[np.float64], factor: float) -> NDArray[np
     return np.concatenate([high_lanes, codes - high_lanes * _HIGH_LANE_UNIT]).astype(np.int64)
 
 
-def merge_floats(sums: NDArray[np.int64], base: NDArray[Any], factor: float, update_count: int | None) -> NDArray[Any]:
+def merge_floats(
+    sums: NDArray[np.int64], base: NDArray[Any], factor: float | NDArray[np.float64], update_count: int | None
+) -> NDArray[Any]:
     """`factor` is the vector's step divided by the total sample count. Format 3 has None for `update_count`."""
     differences = (sums[: len(base)] * _HIGH_LANE_UNIT + sums[len(base) :]) * factor
     limit = compute_value_limit(base.dtype, 1)
