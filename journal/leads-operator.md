@@ -1,6 +1,6 @@
 # Untried leads in the operator's tools
 
-A model acting as tester of 0.5.0 left these. None is confirmed, and none has a test.
+Models acting as testers left these. None is confirmed, and none has a test.
 
 ## Seen once
 
@@ -10,7 +10,8 @@ A model acting as tester of 0.5.0 left these. None is confirmed, and none has a 
 
 - A member cannot decline a deletion, so it fails `status --check` until it approves or the proposer withdraws.
 - The audit of a withdrawal does not name a successor in which the withdrawn site is no member.
-- The temporary directory of a killed `export --max-shard-gb` inside `studies/` stops every start, because `host_studies` calls `unlink`.
 - `keep_every` reserves no space for round 0.
+- `verify` does not read the local tensors, so it passes a backup with a truncated file of them.
+- `status --check` does not read this site's own copy of a deleted study's ledger. A restart or another member's check repairs it.
 
-That tester tried no upgrade, evaluator's backup, frozen volume or power loss.
+They tried no frozen volume, and only imitated a power loss.

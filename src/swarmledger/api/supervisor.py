@@ -55,6 +55,7 @@ from swarmledger.protocol.requests import (
 )
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.site import studies
+from swarmledger.site.backups import record_deleted_names
 from swarmledger.site.directory import DRAFT_NAME, GENESIS_NAME, SUSPENSION_NAME, Site, read_genesis
 from swarmledger.text import format_change, format_list
 from swarmledger.transport.frames import Hello
@@ -92,7 +93,9 @@ class StudySupervisor:
         self.root.serve_consortium = self._serve_request
         self._host.dispatcher.handle_stopped_study = self._handle_hello
         for path in self.site.studies_path.glob(TEMPORARY_NAME_PATTERN):
-            path.unlink()
+            # A killed `export --max-shard-gb` leaves a directory of such a name.
+            with contextlib.suppress(OSError):
+                path.unlink()
         try:
             await self._update_runners()
             yield
@@ -345,7 +348,7 @@ class StudySupervisor:
                 await self._host_study(name)
 
     async def _update_directories(self) -> None:
-        expected_names = set()
+        expected_names, deleted_names = set(), set()
         for proposal, index, study in iterate_studies(get_catalog(self.root)):
             if runner := self.runners.get(study.name):
                 runner.handle_record(proposal, study)
@@ -356,12 +359,15 @@ class StudySupervisor:
                     (self._lost_names.add if is_lost else self._lost_names.discard)(study.name)
             if self._is_participant(proposal, study):
                 expected_names.add(study.name)
+                if study.is_deleted:
+                    deleted_names.add(study.name)
                 if study.study_id and study.name not in self._founded_names:
                     with self._record_error(study.name):
                         if is_lost is None:
                             # Without a source, the new directory would fail every check and `verify` permanently.
                             raise SwarmLedgerError(f"it is deleted, and to recover its ledger, {DELETED_LEDGER_ADVICE}")
                         await self._install_study(proposal, index)
+        await asyncio.to_thread(record_deleted_names, self.site, deleted_names, deleted_names & self._founded_names)
         if (
             names := self.runners.keys() - expected_names - self._founded_names
         ) and self.root.key in self.root.history.state.members:

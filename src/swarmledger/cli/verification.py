@@ -26,7 +26,7 @@ from swarmledger.ledger.commands.studies import iterate_studies
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.site.audit import create_bundle, find_model_round, read_bundle, verify_bundle
-from swarmledger.site.backups import find_restore_problems
+from swarmledger.site.backups import find_restore_problems, read_deleted_names
 from swarmledger.site.bundle_file import write_bundle
 from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.site.founding import check_study_id
@@ -182,10 +182,11 @@ def _verify_studies(site: Site) -> dict[str, dict[str, Any]]:
     with SiteReader(site) as reader:
         records = list(iterate_studies(reader.studies))
     study_ids: dict[str, str | None] = dict.fromkeys(path.name for path in list_founded_paths(site))
+    deleted_names = read_deleted_names(site)
     for proposal, _, study in records:
         if study.final_keys and key not in study.final_keys:
             study_ids.pop(study.name, None)
-        elif study.study_id and proposal.find_consent(key) and not study.is_deleted:
+        elif study.study_id and proposal.find_consent(key) and (not study.is_deleted or study.name in deleted_names):
             if study.has_source(key) or study.name in study_ids:
                 study_ids[study.name] = study.study_id.hex()
     for name, study_id in sorted(study_ids.items()):

@@ -12,6 +12,7 @@ from swarmledger.site.directory import Site
 from swarmledger.site.studies import list_study_paths
 
 _SITE_PATH_NAME = "site-path"
+_DELETED_STUDIES_NAME = "deleted-studies"
 _STUDY_PATTERNS = directory.GENESIS_NAME, directory.DATA_NAME, f"{directory.DATA_NAME}/*", "local-tensor*"
 _SITE_PATTERNS = (
     directory.IDENTITY_KEY_NAME,
@@ -28,6 +29,24 @@ def record_site_path(site: Site) -> None:
     with contextlib.suppress(SwarmLedgerError, OSError):
         if _read_site_path(site) != path:
             write_file(site.data_path / _SITE_PATH_NAME, os.fsencode(path), overwrite=True)
+
+
+def record_deleted_names(site: Site, expected_names: set[str], stored_names: set[str]) -> None:
+    """Store in data/ the deleted studies whose ledgers the site has had, and still expects to keep or to recover.
+
+    The consortium's ledger cannot show that, because no member may have such a ledger any more.
+    """
+    with contextlib.suppress(SwarmLedgerError, OSError):
+        previous_names = read_deleted_names(site)
+        if (names := (previous_names & expected_names) | stored_names) != previous_names:
+            write_file(site.data_path / _DELETED_STUDIES_NAME, "\n".join(sorted(names)).encode(), overwrite=True)
+
+
+def read_deleted_names(site: Site) -> set[str]:
+    try:
+        return set((site.data_path / _DELETED_STUDIES_NAME).read_bytes().decode(errors="replace").splitlines())
+    except FileNotFoundError:
+        return set()
 
 
 def find_restore_problems(site: Site, stored_key: Key | None, work_path: Path) -> list[str]:
