@@ -39,6 +39,7 @@ LINK_SCENARIOS = (
     *("rollback", "rollback_reboot", "black_hole"),
 )
 MAX_ATTEMPT_COUNT = 3
+COMPUTE_FAULT_POLL_SECONDS = 0.02
 BLACK_HOLE_MTU_BYTES = 1400
 MODEL_REPAIR_ROUND_COUNT = 30
 # A wiped peer starts from a checkpoint if it lacks more rounds than this.
@@ -350,13 +351,26 @@ class FaultInjector(FaultActions):
                 async with self.stop_peers("kill", [site]):
                     site.faulty_command = [sys.executable, "-m", "harness.compute_faults"]
                 await self.wait_for_ledger([site])
-                for kind in (*BIT_FLIP_KINDS, "masked_sum", *WRONG_KERNEL_KINDS):
-                    get_fault_path(site.path, kind).touch()
-                    await self.machine.wait_for_rounds(1)
-                async with self.stop_peers("kill", [site]):
-                    site.faulty_command = None
-                    for kind in WRONG_KERNEL_KINDS:
-                        get_fault_path(site.path, kind).unlink()
+                async with asyncio.TaskGroup() as group:
+                    for kind in (*BIT_FLIP_KINDS, "masked_sum", *WRONG_KERNEL_KINDS):
+                        group.create_task(self.inject_compute_fault(site, kind))
+                        await self.machine.wait_for_rounds(1)
+                    async with self.stop_peers("kill", [site]):
+                        site.faulty_command = None
+
+    async def inject_compute_fault(self, site: Site, kind: str) -> None:
+        """Record the interval in which the peer had that fault. The peer removes the file of a bit flip at the flip."""
+        start_time = get_time()
+        (path := get_fault_path(site.path, kind)).touch()
+        while site.faulty_command is not None:
+            poll_time = get_time()
+            if not path.exists():
+                break
+            start_time = start_time if kind in WRONG_KERNEL_KINDS else poll_time
+            await asyncio.sleep(COMPUTE_FAULT_POLL_SECONDS)
+        if kind in WRONG_KERNEL_KINDS or not path.exists():
+            self.machine.record("compute_fault", site=site.site_id, kind=kind, start_time=start_time)
+        path.unlink(missing_ok=True)
 
     async def run_faulty_peer(self, kind: str, round_count: int) -> None:
         """Restart a peer that leads soon with a fault of `harness/stalling_faults.py`, and later without it."""

@@ -51,11 +51,22 @@ def get_ready_members(machine: Machine) -> list[Site]:
 
 
 async def retire_site(machine: Machine, site: Site) -> None:
-    """Stop a former member, after it has had time to submit as a non-member."""
+    """Stop a former member once it reports `removed`, and has had time to submit as a non-member."""
     await machine.wait_for_rounds(3)
-    if await poll_until(lambda: site.fault_kind is None, 10 * machine.settings.stall_limit_seconds):
+    timeout_seconds = 10 * machine.settings.stall_limit_seconds
+
+    def may_stop() -> bool:
+        # A new disk may not know any remaining member.
+        return site.fault_kind is None and (site.status.get("state") == "removed" or site.has_lost_disk)
+
+    if await poll_until(may_stop, timeout_seconds):
         site.fault_kind = "retired"
         await site.kill_process()
+    elif site.fault_kind is None:
+        message = (
+            f"the state is {site.status.get('state')!r} {timeout_seconds:g} s after the removal; expected 'removed'"
+        )
+        machine.record("error", site=site.site_id, message=message)
 
 
 async def add_spare(

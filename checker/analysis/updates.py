@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections import Counter, defaultdict
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -11,7 +11,6 @@ from checker.analysis.timeline import Timeline
 from checker.history import Event
 from checker.machine import HASH_PREFIX_LENGTH
 from checker.workload import INITIAL_MODEL_SEED, LazyUpdate, Tensors, Workload, hash_model
-from harness.compute_faults import BIT_FLIP_KINDS, WRONG_KERNEL_KINDS
 from harness.outlier_rules import SumLimits, UpdateChange, list_sum_outliers
 from harness.reference_ring import reproduce_model
 from harness.repeated_updates import EarlierRound
@@ -22,10 +21,8 @@ DEFECT_CODES = ("invalid_update", "too_large", "wrong_base_model")
 MIN_MASKED_UPDATE_COUNT = 3
 DEFAULT_MAX_GROUP_SIZE = 96
 MAX_MASKED_GROUP_SIZE = 64
-# Of the kinds of one `wrong_values` fault, only `stored_chunk` and `copied_chunk` can hit a signed plain update.
-MAX_PLAIN_WITHDRAWAL_COUNT = 2
-# Masking can fail once under each of its kinds, including `masked_sum`.
-MAX_MASKED_WITHDRAWAL_COUNT = len(BIT_FLIP_KINDS) + 1 + len(WRONG_KERNEL_KINDS)
+# Only these compute faults can hit a signed plain update. Masking can fail under each kind.
+PLAIN_WITHDRAWAL_KINDS = ("stored_chunk", "copied_chunk")
 # Stochastic rounding to 2^(bits - 1) - 1 levels, against rounding to the nearest of 127.
 NARROW_VARIANCE_FACTORS = {bits: 2 * (127 / level_count) ** 2 for bits, level_count in enumerate((3, 7, 15, 31, 63), 3)}
 MAX_VARIANCE_RATIO = 1.5
@@ -138,27 +135,27 @@ def _compute_variance_ratio(updates: list[dict[str, Any]], clip_distance: float)
     return narrow_variance / full_variance if full_variance else 1.0
 
 
-def _take_withdrawal(timeline: Timeline, earlier: Event, end_time: float, counts: Counter[tuple[float, bool]]) -> bool:
-    """Return whether a `wrong_values` fault explains that the peer withdrew `earlier`, which is then never merged.
+def _take_withdrawal(timeline: Timeline, earlier: Event, end_time: float, unmatched_faults: list[Event]) -> bool:
+    """Return whether a compute fault explains that the peer withdrew `earlier`, which is then never merged.
 
-    `counts` has the withdrawals by the fault's start, and by whether the round is secure.
+    The fault must have occurred between that submission and `end_time`. It is removed from `unmatched_faults`.
     """
     updates = timeline.entries.get(earlier["round"], {}).get("updates", [])
-    faults = (fault for fault in timeline.faults if fault.kind == "wrong_values" and earlier["site"] in fault.sites)
-    fault = next((fault for fault in faults if fault.overlaps(earlier["time"], end_time)), None)
-    if fault is None or any(update["update_hash"].startswith(earlier["update_hash"]) for update in updates):
+    if any(update["update_hash"].startswith(earlier["update_hash"]) for update in updates):
         return False
-    is_secure = bool(timeline.studies.get(earlier["round"], {}).get("secure_aggregation"))
-    counts[fault.start_time, is_secure] += 1
-    return counts[fault.start_time, is_secure] <= (
-        MAX_MASKED_WITHDRAWAL_COUNT if is_secure else MAX_PLAIN_WITHDRAWAL_COUNT
-    )
+    is_secure = timeline.studies.get(earlier["round"], {}).get("secure_aggregation")
+    for fault in unmatched_faults:
+        if fault["site"] == earlier["site"] and (is_secure or fault["kind"] in PLAIN_WITHDRAWAL_KINDS):
+            if fault["start_time"] <= end_time and fault["time"] >= earlier["time"]:
+                unmatched_faults.remove(fault)
+                return True
+    return False
 
 
 def check_answers(timeline: Timeline, report: Report) -> None:
     submissions = index_by_update_hash(timeline, "submit")
     accepted: dict[tuple[str, int], Event] = {}
-    withdrawal_counts = Counter[tuple[float, bool]]()
+    unmatched_faults = list(timeline.get_events("compute_fault"))
     for answer in timeline.get_events("answer"):
         submission = submissions[answer["update_hash"]]
         site, round_number, kind = submission["site"], submission["round"], submission["kind"]
@@ -178,7 +175,7 @@ def check_answers(timeline: Timeline, report: Report) -> None:
         if (
             earlier
             and not timeline.get_events_between("start", site, earlier["time"], answer["time"])
-            and not _take_withdrawal(timeline, earlier, answer["time"], withdrawal_counts)
+            and not _take_withdrawal(timeline, earlier, answer["time"], unmatched_faults)
         ):
             report.add_violation("conflict_accepted", answer["time"], f"both {earlier} and {submission} were accepted")
         accepted[site, round_number] = submission
@@ -212,8 +209,17 @@ def get_content(submission: Event) -> str:
     return str(submission.get("content", "trained"))
 
 
+def _has_changed_model(timeline: Timeline, end_round: int) -> bool:
+    """Return whether a round before `end_round` has merged updates with a median distance above 0."""
+    merged = (timeline.entries[number]["updates"] for number in range(1, end_round))
+    return any(statistics.median_low(update["distance"] != 0 for update in updates) for updates in merged if updates)
+
+
 def get_min_updates(timeline: Timeline, entry: dict[str, Any]) -> int:
-    min_updates = timeline.studies[entry["round"]].get("min_updates", min(3, len(entry["members"]) // 2 + 1))
+    study = timeline.studies[entry["round"]]
+    min_updates = study.get("min_updates", min(3, len(entry["members"]) // 2 + 1))
+    if "min_first_updates" in study and not _has_changed_model(timeline, entry["round"]):
+        min_updates = max(min_updates, study["min_first_updates"])
     return int(max(min_updates, MIN_MASKED_UPDATE_COUNT if entry.get("secure_aggregation") else 0))
 
 

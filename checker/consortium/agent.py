@@ -125,9 +125,6 @@ class ConsortiumAgent:
 
     async def _create_studies(self, kind: str, fault: str) -> None:
         machine, name = self.machine, f"study{len(self.studies)}"
-        if kind == "create_sweep" and self.settings.parse_study().get("secure_aggregation"):
-            # Its first merge needs every founder's update, and some of these trainers are idle or diverge.
-            kind = "create"
         invited = machine.get_members()
         invited = self.random.sample(invited, len(invited) - 1) if kind == "create_subset" else invited
         proposer = self.random.choice([site for site in invited if site.index < self.settings.peer_count] or invited)
@@ -136,7 +133,7 @@ class ConsortiumAgent:
         options += ["--sweep", "max_rounds=100000,200000"] if kind == "create_sweep" else []
         names = [f"{name}-100000", f"{name}-200000"] if kind == "create_sweep" else [name]
         seed, secret = self.random.getrandbits(32), self.random.randbytes(8).hex()
-        studies = [StudyMachine(machine, item, seed, secret, invited_ids) for item in names]
+        studies = [StudyMachine(machine, item, seed, secret, invited_ids, len(names) > 1) for item in names]
         study_path, model_path = (studies[0].state_directory / item for item in ("study.toml", "initial.safetensors"))
         study_path.write_text(studies[0].format_study(name))
         model_path.write_bytes(studies[0].workload.encode_update(INITIAL_MODEL_SEED))
@@ -210,6 +207,7 @@ class ConsortiumAgent:
         await self._run_with_fault(change_members(), fault, self.random.choice([*voters, *filter(None, [new])]))
         if old is not None:
             await self._wait_for_recovery()
+            await self._wait_until(lambda: old.status.get("state") == "removed", f"the state `removed` at {old.name}")
             old.fault_kind = "retired"
             await old.kill_process()
             machine.record("fault", id=next(self.faults.fault_ids), kind="retired", sites=[old.site_id], groups=[])

@@ -43,8 +43,10 @@ class StudySite(Site):
 class StudyMachine(Machine):
     """`invited_ids` is None if every member is invited. `secret` occurs only in the study's settings."""
 
-    def __init__(self, consortium: Machine, name: str, seed: int, secret: str, invited_ids: set[str] | None) -> None:
-        self.name, self.secret, self.invited_ids = name, secret, invited_ids
+    def __init__(
+        self, consortium: Machine, name: str, seed: int, secret: str, invited_ids: set[str] | None, is_sweep: bool
+    ) -> None:
+        self.name, self.secret, self.invited_ids, self._is_sweep = name, secret, invited_ids, is_sweep
         self.state_directory = consortium.state_directory / "outputs" / name
         self.state_directory.mkdir(parents=True)
         lines = [f'training.secret = "{secret}"', *consortium.settings.study_lines]
@@ -76,7 +78,12 @@ class StudyMachine(Machine):
     def learn_entry(self, site: Site, entry: dict[str, Any]) -> dict[str, Any]:
         if entry["round"] == 0 and not self._is_announced:
             self._is_announced = True
-            self.record("agent", settings=asdict(replace(self.settings, founder_ids=entry["members"])))
+            lines = list(self.settings.study_lines)
+            if self._is_sweep and self.settings.parse_study().get("secure_aggregation"):
+                lines.append(f"min_first_updates = {len(entry['members'])}")
+            self.record(
+                "agent", settings=asdict(replace(self.settings, founder_ids=entry["members"], study_lines=lines))
+            )
         return super().learn_entry(site, entry)
 
     async def run_clients(self, session: aiohttp.ClientSession) -> None:

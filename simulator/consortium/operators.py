@@ -83,7 +83,7 @@ class Operators:
         settings = {
             "round_interval_seconds": 4.0,
             "compression": generator.choice(("lossless", "int8")),
-            "secure_aggregation": not is_sweep and generator.random() < 0.25,
+            "secure_aggregation": int(secret, 16) % 2 == 0 if is_sweep else generator.random() < 0.25,
             "training": {"secret": secret},
         }
         settings |= {"max_rounds": generator.randint(1, 5)} if generator.random() < 0.4 else {}
@@ -222,9 +222,12 @@ class Operators:
         model, state = ModelFile(plan.model_path), supervisor.root.history.state
         keys = {machine.member.key for machine in plan.invited or self._ledgers.machines}
         invited = [replace(item, incarnation=bytes(INCARNATION_SIZE)) for item in state.members if item.key in keys]
-        drafts = []
+        drafts, values = [], dict(plan.settings)
+        if len(plan.names) > 1 and values.get("secure_aggregation"):
+            values["min_first_updates"] = len(invited)
+            self._ledgers.counters["secure sweeps"] += 1
         for name in plan.names:
-            settings = parse_settings(plan.settings | {"name": name})
+            settings = parse_settings(values | {"name": name})
             genesis = create_genesis(
                 settings, invited, model.layout, model.compute_digest(), None, self.study_format_version
             )

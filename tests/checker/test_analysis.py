@@ -10,7 +10,6 @@ import pytest
 from checker.__main__ import select_scenarios
 from checker.analysis import analyze_events
 from checker.analysis.inclusion import drop_unmergeable_groups, may_end_wait
-from checker.analysis.updates import MAX_MASKED_WITHDRAWAL_COUNT
 from checker.faults import LINK_SCENARIOS
 from checker.history import Clock, Recorder, find_histories, read_events
 from checker.machine import digest_entry, digest_json
@@ -337,31 +336,45 @@ def test_second_update_is_acceptable_only_after_restart(history):
 
 
 @pytest.mark.parametrize(
-    ("times", "is_conflict"),
+    ("times", "faults", "is_conflict"),
     [
-        pytest.param([123, 124], False, id="two withdrawals"),
-        pytest.param([122, 123, 124], True, id="more withdrawals than bit flips"),
-        pytest.param([128], True, id="first update is merged"),
+        pytest.param([123, 124], [(0, "stored_chunk", 123.5), (0, "copied_chunk", 124.5)], False, id="two withdrawals"),
+        pytest.param([123], [], True, id="no bit flip"),
+        pytest.param([123], [(0, "stored_chunk", 122)], True, id="flip before the submission"),
+        pytest.param([123], [(0, "stored_chunk", 128.5)], True, id="flip after the second answer"),
+        pytest.param([123], [(1, "stored_chunk", 123.5)], True, id="flip at another site"),
+        pytest.param([123], [(0, "partial_sum", 123.5)], True, id="flip in another buffer"),
+        pytest.param([123, 124], [(0, "stored_chunk", 124.01)], True, id="more withdrawals than bit flips"),
+        pytest.param([128], [(0, "stored_chunk", 127.5)], True, id="first update is merged"),
     ],
 )
-def test_wrong_values_explain_only_few_updates_that_are_not_merged(history, times, is_conflict):
+def test_each_withdrawn_update_needs_its_own_bit_flip(history, times, faults, is_conflict):
     history.add("fault", 121, id=1, kind="wrong_values", sites=[SITES[0]], groups=[])
     history.add("heal", 129, id=1)
+    for site_index, kind, fault_time in faults:
+        history.add("compute_fault", fault_time, site=SITES[site_index], kind=kind, start_time=fault_time - 0.02)
     for submit_time in times:
         history.add_submission(SITES[0], 3, 700 + submit_time, submit_time)
     history.events.sort(key=lambda event: event["time"])
     assert ("conflict_accepted" in history.get_failed_checks()) == is_conflict
 
 
-@pytest.mark.parametrize("excess_count", [0, 1])
-def test_wrong_values_explain_a_limited_number_of_masked_updates(history, excess_count):
+@pytest.mark.parametrize("submission_count", [1, 2])
+def test_wrong_kernel_explains_one_withdrawal_of_a_masked_update(history, submission_count):
     history.find("agent")[0]["settings"]["study_lines"] = ["secure_aggregation=true"]
-    history.add("fault", 121, id=1, kind="wrong_values", sites=[SITES[0]], groups=[])
-    history.add("heal", 129, id=1)
-    for index in range(MAX_MASKED_WITHDRAWAL_COUNT + excess_count):
-        history.add_submission(SITES[0], 3, 700 + index, 122 + index / 8)
+    history.add("compute_fault", 129, site=SITES[0], kind="encoding_kernel", start_time=121)
+    for index in range(submission_count):
+        history.add_submission(SITES[0], 3, 700 + index, 122 + index)
     history.events.sort(key=lambda event: event["time"])
-    assert ("conflict_accepted" in history.get_failed_checks()) == bool(excess_count)
+    assert ("conflict_accepted" in history.get_failed_checks()) == (submission_count > 1)
+
+
+def test_first_merge_needs_min_first_updates(history):
+    history.find("agent")[0]["settings"]["study_lines"] = [f"min_first_updates={len(SITES)}"]
+    history.entries[2]["updates"].pop()
+    assert "min_updates" not in history.get_failed_checks()
+    history.entries[1]["updates"].pop()
+    assert "min_updates" in history.get_failed_checks()
 
 
 @pytest.mark.parametrize(
