@@ -79,8 +79,23 @@ class ClosingConfiguration:
     records: int
 
 
+@dataclass(frozen=True)
+class HandoverConfiguration:
+    """Each field is a preprocessor parameter of handover.pml, with the name in upper case."""
+
+    source: ClassVar[str] = "handover.pml"
+    peers: int
+    records: int
+
+
 CONFIGURATIONS: dict[
-    str, Configuration | StorageConfiguration | CommandConfiguration | UpgradeConfiguration | ClosingConfiguration
+    str,
+    Configuration
+    | StorageConfiguration
+    | CommandConfiguration
+    | UpgradeConfiguration
+    | ClosingConfiguration
+    | HandoverConfiguration,
 ] = {
     "ballots": Configuration(3, 3, 4, unmasking=True),
     "restarts": Configuration(3, 3, 2, prune=False, ballot_reuse=True, copies=True, restores=True),
@@ -145,6 +160,8 @@ CONFIGURATIONS: dict[
     "commands": CommandConfiguration(4),
     "upgrades": UpgradeConfiguration(4, 4),
     "closing": ClosingConfiguration(3, 5),
+    "handover": HandoverConfiguration(5, 2),
+    "handover_4": HandoverConfiguration(4, 3),
 }
 
 # Configuration that is searched only if it is named -> its memory limit in megabytes.
@@ -230,6 +247,10 @@ RULES = {
     "CLOSING_KEEPS_MODEL": ("closing", "finality"),
     "COUNT_SPANS_ENTRIES": ("closing", "record"),
     "LATEST_REPORT_COUNTS": ("closing", "record"),
+    "NEXT_MEMBERS_HOLD_DECISIONS": ("handover", "durability"),
+    "HOLDERS_ARE_A_MAJORITY": ("handover", "durability"),
+    "HOLDERS_ARE_NEXT_MEMBERS": ("handover", "durability"),
+    "ENTRY_COMMAND_AWAITS_PHASE1": ("handover", "durability"),
     "NEXT_SEQUENCE": ("commands", "order"),
     "ANSWER_NEEDS_OWN_COMMAND": ("commands", "order"),
     "RELEASE_AFTER_COMMIT": ("ballots", "privacy"),
@@ -255,7 +276,7 @@ FURTHER_COUNTEREXAMPLES = {
     "NAMED_MEMBER_NEEDS_CONFIRMATION": ("reboots_4",),
 }
 
-# Predicate in consensus.pml or storage.pml -> configuration in which a commit or a state must satisfy it.
+# Predicate in a model -> configuration in which a commit or a state must satisfy it.
 WITNESSES = {
     "COMMIT_BY_SUCCESSOR": "ballots",
     "COMMIT_PAST_IDLE_LEADER": "ballots",
@@ -267,6 +288,7 @@ WITNESSES = {
     "COMMIT_BY_JOINER": "replace_two",
     "COMMIT_BY_RECORDED_INCARNATION": "recovery_1_2",
     "COMMIT_BY_MEMBER_WITHOUT_MODEL": "retention",
+    "ACKNOWLEDGED_ACROSS_GROWTH": "handover",
     "VOTE_BEFORE_FULL_FILE": "files",
     "REBUILD_AFTER_POWER_LOSS": "files",
     "BASE_PRUNED_AFTER_DIFFERENCE": "files",
