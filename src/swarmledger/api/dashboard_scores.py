@@ -12,6 +12,7 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.views import describe_best_round, describe_evaluator_scores
 from swarmledger.peer.evaluations import create_scoreboard
 from swarmledger.peer.peer import Peer
+from swarmledger.runtime.tasks import wait_for_futures
 
 _MAX_WAIT_SECONDS = 0.5
 _MAX_RESULT_COUNT = 8
@@ -79,7 +80,7 @@ class _FieldCache:
         if self._task is None and peer.history.is_complete and (result is None or result.version != version):
             self._task = asyncio.create_task(self._update_result(peer, key, compute_fields, version))
         if (task := self._task) is not None:
-            await asyncio.wait([task], timeout=_MAX_WAIT_SECONDS)
+            await wait_for_futures([task], timeout_seconds=_MAX_WAIT_SECONDS)
             if task.done():
                 task.result()
         result = self._results.get(key) or next(reversed(self._results.values()), None)

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.runtime.tasks import wait_for_futures
 
 logger = logging.getLogger(__name__)
 
@@ -95,7 +96,7 @@ async def accept_connections(
                 continue
             if len(handshakes) >= _MAX_HANDSHAKE_COUNT:
                 (oldest := next(iter(handshakes))).cancel()
-                await asyncio.wait([oldest])
+                await wait_for_futures([oldest])
             handshakes[task := asyncio.create_task(perform_handshake(stream))] = stream
             task.add_done_callback(lambda task: handshakes.pop(task).close())
     finally:

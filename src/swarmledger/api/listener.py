@@ -24,6 +24,7 @@ from swarmledger.api.handling import create_json_response
 from swarmledger.api.log_format import STUDY_NAME
 from swarmledger.api.server import create_error_response
 from swarmledger.errors import RequestError, SwarmLedgerError
+from swarmledger.runtime.tasks import wait_for_futures
 from swarmledger.site import tokens
 from swarmledger.site.directory import Site
 from swarmledger.site.permissions import SUSPENSION_CAUSE
@@ -74,13 +75,13 @@ class StudyEndpoint:
         finally:
             self._server, self.model_bytes = None, 0
             if self._requests:
-                await asyncio.wait(self._requests, timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+                await wait_for_futures(self._requests, timeout_seconds=_SHUTDOWN_TIMEOUT_SECONDS)
             for task, request in self._requests.items():
                 task.cancel()
                 if request.transport is not None:
                     request.transport.abort()
             if self._requests:
-                await asyncio.wait(self._requests, timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+                await wait_for_futures(self._requests, timeout_seconds=_SHUTDOWN_TIMEOUT_SECONDS)
             await runner.cleanup()
             _release_applications()
 
@@ -185,7 +186,7 @@ class ApiListener:
                         task = asyncio.create_task(
                             https.accept_connections(listener, self._certificate, create_protocol)
                         )
-                        servers.push_async_callback(asyncio.wait, [task])
+                        servers.push_async_callback(wait_for_futures, [task])
                         servers.callback(task.cancel)
                 yield
         finally:

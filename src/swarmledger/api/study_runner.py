@@ -49,7 +49,7 @@ from swarmledger.peer.queries import has_left_study, has_own_records
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol.model_copy_count import CopyId, decode_missing_rounds
 from swarmledger.protocol.requests import ResumeRequest
-from swarmledger.runtime.tasks import Signal
+from swarmledger.runtime.tasks import Signal, wait_for_futures
 from swarmledger.site.directory import ABANDONED_NAME, DELETED_NAME, RESTORED_NAME, SECURE_NAME, SUSPENSION_NAME, Site
 from swarmledger.site.model_file import ModelFile
 from swarmledger.site.studies import delete_models, mark_abandoned, record_final_decisions
@@ -146,7 +146,7 @@ class StudyRunner:
     async def stop(self) -> None:
         with self._stack:
             self._task.cancel()
-            await asyncio.wait([self._task])
+            await wait_for_futures([self._task])
 
     def find_study(self) -> tuple[StudyProposal, int] | None:
         """Return the study's proposal in the consortium's ledger, and its index in that."""

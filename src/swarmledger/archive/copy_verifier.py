@@ -13,6 +13,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.shared_files import FileId
 from swarmledger.protocol.model_copy_count import CopyId
 from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import wait_for_futures
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.models import CorruptModelError
 
@@ -54,7 +55,7 @@ class CopyVerifier:
             self._queued_ids |= dict.fromkeys(outdated_ids)
             if self._task is None or self._task.done():
                 self._task = self._context.tasks.start_task(self._verify_queued_copies())
-            _, running = await asyncio.wait([self._task], timeout=self._context.get_timeout_seconds() / 2)
+            _, running = await wait_for_futures([self._task], timeout_seconds=self._context.get_timeout_seconds() / 2)
             is_verifying = bool(running) and self._context.get_time() < self._read_deadline
         return {item for item in copy_ids if self.has_copy(item) and is_verified(item)}, is_verifying
 

@@ -10,6 +10,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import DIGEST_SIZE, hash_manifest
 from swarmledger.protocol.reports import ModelId
 from swarmledger.protocol.requests import ModelChunkRequest, ModelManifestRequest
+from swarmledger.runtime.tasks import wait_for_futures
 from swarmledger.transfer.client import DataClient
 from swarmledger.transfer.decoding import ChunkBatch
 from swarmledger.transfer.hedging import call_any_source
@@ -126,7 +127,7 @@ class Downloader:
             download.mark_committed()
         try:
             while download.is_running and download.idle_seconds <= timeout_seconds and get_holders():
-                await asyncio.wait([download.ended], timeout=timeout_seconds / 2)
+                await wait_for_futures([download.ended], timeout_seconds=timeout_seconds / 2)
         finally:
             if own_download is not None:
                 own_download.cancel()

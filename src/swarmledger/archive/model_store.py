@@ -17,6 +17,7 @@ from swarmledger.archive.writeback import DirtyPageLimit, PendingModel, get_writ
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import wait_for_futures
 from swarmledger.storage.differences import DifferenceWriter
 from swarmledger.storage.models import (
     ChunkFile,
@@ -50,7 +51,7 @@ class ModelStore(ModelIndex):
     async def wait_for_newest_model(self) -> None:
         """Wait for a running verification of the newest model, for at most one failure timeout."""
         if verification := self._openings.get(self._newest_hash):
-            await asyncio.wait([verification], timeout=self._context.get_timeout_seconds())
+            await wait_for_futures([verification], timeout_seconds=self._context.get_timeout_seconds())
 
     async def open_model(self, model_hash: bytes) -> StoredModel:
         """Return a held model, verifying it on first use, or raise CorruptModelError."""

@@ -27,6 +27,7 @@ from swarmledger.merge.reorder import ChunkSplitter, Piece
 from swarmledger.merge.schema import Buffer
 from swarmledger.merge.sha256 import Sha256
 from swarmledger.runtime.pipeline import MAX_JOB_COUNT, OrderedConsumer
+from swarmledger.runtime.tasks import wait_for_futures
 from swarmledger.runtime.threads import Runtime
 
 Jobs: TypeAlias = AsyncIterator[Coroutine[Any, Any, object]]
@@ -123,7 +124,7 @@ class BlockPipeline:
                 running.add(asyncio.create_task(job))
                 # Any job's end makes room, because the oldest one may be hashing for all.
                 if len(running) == self._source.max_job_count:
-                    ended, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+                    ended, running = await wait_for_futures(running, return_when=asyncio.FIRST_COMPLETED)
                     await asyncio.gather(*ended)
                 if self._errors:
                     break

@@ -7,12 +7,14 @@ safe because every start is a recovery.
 import asyncio
 import contextlib
 import sqlite3
-from collections.abc import Callable, Coroutine
+import traceback
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from swarmledger.errors import RequestError, TransientError
 
 ResultT = TypeVar("ResultT")
+FutureT = TypeVar("FutureT", bound=asyncio.Future[Any])
 
 TRANSIENT_ERRORS = (TransientError, OSError, sqlite3.OperationalError)
 RETRY_SECONDS = 0.25
@@ -57,11 +59,26 @@ class Tasks:
             self.report_failure(error)
 
 
+async def wait_for_futures(
+    futures: Iterable[FutureT], *, timeout_seconds: float | None = None, return_when: str = asyncio.ALL_COMPLETED
+) -> tuple[set[FutureT], set[FutureT]]:
+    """Return the done and the pending futures, as `asyncio.wait` does.
+
+    From Python 3.14 on, that function's frame refers to the current task. A cancelled task would form a cycle with its
+    traceback, which keeps the files and buffers of all its frames until a garbage collection.
+    """
+    try:
+        return await asyncio.wait(futures, timeout=timeout_seconds, return_when=return_when)  # noqa: TID251
+    except asyncio.CancelledError as error:
+        traceback.clear_frames(error.__traceback__)
+        raise
+
+
 async def run_until_first(*coroutines: Coroutine[Any, Any, object]) -> None:
     """Run `coroutines` together until one returns or raises, and cancel the others."""
     tasks = [asyncio.ensure_future(coroutine) for coroutine in coroutines]
     try:
-        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        await wait_for_futures(tasks, return_when=asyncio.FIRST_COMPLETED)
         await asyncio.gather(*(task for task in tasks if task.done()))
     finally:
         while tasks:

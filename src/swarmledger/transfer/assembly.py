@@ -10,7 +10,7 @@ from swarmledger.merge.schema import Buffer
 from swarmledger.merge.sha256 import Sha256
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.pipeline import OrderedConsumer
-from swarmledger.runtime.tasks import Signal, run_until_first
+from swarmledger.runtime.tasks import Signal, run_until_first, wait_for_futures
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
 from swarmledger.storage.ranges import advance_writeback, choose_batch_bytes
 from swarmledger.transfer.decoding import ChunkDigests
@@ -75,7 +75,7 @@ class ModelAssembly:
         """Return when nothing writes to the file any more, so that it can be synced or used for another model."""
         self._is_closed = True
         if writes := [write for write in (*self._writes, self._window_write) if write and not write.done()]:
-            await asyncio.wait(writes)
+            await wait_for_futures(writes)
 
     async def hash_model(self, is_disk_idle: Callable[[], bool] | None = None) -> StoredModel:
         """Return the model when all its chunks are written.

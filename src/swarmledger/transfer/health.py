@@ -30,6 +30,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.requests import ChunkProbeRequest, ChunkReply, ProbeRequest
 from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import wait_for_futures
 from swarmledger.transfer.chunks import EncodedChunk, pack_chunks
 from swarmledger.transport.links import Link
 from swarmledger.transport.router import Router
@@ -263,7 +264,7 @@ class LinkHealth:
             return None
         call = self._context.tasks.start_task(self._rpc.call_on_link(link, key, ChunkProbeRequest(), ChunkReply))
         try:
-            while not (await asyncio.wait([call], timeout=self._reply_seconds))[0]:
+            while not (await wait_for_futures([call], timeout_seconds=self._reply_seconds))[0]:
                 if not self._links.is_receiving_from(link.connection.remote_key, self._reply_seconds):
                     return False
                 self._record_slow_link(link.connection.remote_key)

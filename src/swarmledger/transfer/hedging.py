@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from swarmledger import tuning
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.hedging import compute_hedge_time
+from swarmledger.runtime.tasks import wait_for_futures
 from swarmledger.transport.rpc import RpcError
 
 ReplyT = TypeVar("ReplyT")
@@ -35,7 +36,9 @@ async def call_any_source(
                 source = generator.choice(sources)
                 calls[asyncio.create_task(call_source(source))] = source, get_time()
             if calls:
-                await asyncio.wait(calls, timeout=tuning.SCHEDULER_TICK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+                await wait_for_futures(
+                    calls, timeout_seconds=tuning.SCHEDULER_TICK_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
             else:
                 await asyncio.sleep(tuning.SCHEDULER_TICK_SECONDS)
             finished_calls = [task for task in calls if task.done()]

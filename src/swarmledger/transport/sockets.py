@@ -117,7 +117,8 @@ async def race_connections(
             attempts.append(attempt := loop.create_task(attempt_connection(endpoint)))
             if count > len(endpoints):
                 loop.call_later(max(retry_seconds, _INITIAL_RETRANSMISSION_SECONDS), attempt.cancel)
-            await asyncio.wait([winner], timeout=tuning.MIN_REDIAL_SECONDS if count < len(endpoints) else retry_seconds)
+            timeout_seconds = tuning.MIN_REDIAL_SECONDS if count < len(endpoints) else retry_seconds
+            await asyncio.wait([winner], timeout=timeout_seconds)  # noqa: TID251 - a dial holds no file or buffer.
             if winner.done():
                 break
     except asyncio.CancelledError:
