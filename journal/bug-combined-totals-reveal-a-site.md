@@ -9,6 +9,4 @@
 - **Open:** a renamed array with rescaled or regrouped values or fewer than 16 significant bits, and two requests of one site at the same time under different array names.
 - **Tests:** the last two of `tests/faults/test_statistics.py`, which replace the expected failure on the ledger's rule, and `tests/peer/test_statistic_exposure.py`.
 
-## The last digits of a float total
-
-This stays open. Rounding each value to its own precision changes nothing, because it already is a float64. A common grid needs the largest site's magnitude before the first payload. Noise below each value's last bit makes `1e300 + 1 - 1e300` wrong and whole-number totals fractional, and changes the declared digest. None was built. [Format 6](format-6.md) has a design.
+The last digits of a float total have [their own file](bug-float-total-reveals-a-small-value.md).

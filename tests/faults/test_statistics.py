@@ -22,10 +22,12 @@ from swarmledger.site.reader import SiteReader
 from tests.support.cluster import run_json_command, wait_until
 from tests.support.consortium import Consortium
 
+# It has 24 significant bits, so it gets no dither, and cancels exactly.
+LARGE = math.ldexp(2**24 - 1, 973)
 SITE_ARRAYS = [
-    {"labels": np.array([450, 65, 7]), "moments": np.array([[1e300, 0.1], [5e-324, -3.0]]), "scan_count": 2**60},
+    {"labels": np.array([450, 65, 7]), "moments": np.array([[LARGE, 0.1], [5e-324, -3.0]]), "scan_count": 2**60},
     {"labels": np.array([0, 1, 2], np.uint8), "moments": np.array([[1.0, 0.2], [5e-324, 1.0]]), "scan_count": 1},
-    {"labels": [10, 20, 30], "moments": np.array([[-1e300, 0.3], [0.0, 2.0]]), "scan_count": np.int32(2)},
+    {"labels": [10, 20, 30], "moments": np.array([[-LARGE, 0.3], [0.0, 2.0]]), "scan_count": np.int32(2)},
 ]
 EXPECTED_SUMS = {
     "labels": [460, 86, 39],

@@ -9,13 +9,14 @@ from nacl.public import PrivateKey
 
 from harness import HarnessError
 from swarmledger.ledger.signing import Signer
-from swarmledger.ledger.statistics import ArrayValues, add_payloads, create_layout, encode_arrays
+from swarmledger.ledger.statistics import add_payloads, create_layout, encode_arrays
 from swarmledger.masking.seeds import Keyring
 from swarmledger.masking.statistics import mask_payload
 from tests.cli.test_withdrawal import merge_updates
 from tests.client.conftest import found_study  # noqa: F401
 from tests.consortium.conftest import create_consortium  # noqa: F401
 from tests.ledger.builders import Study, hash_text
+from tests.ledger.test_statistic_dither import add_dithered_values
 from tests.ledger.test_statistics import create_counts, create_operations, get_statistic
 from tests.peer.test_contributions import SETTINGS
 from tests.peer.test_repeated_matrices import BASE, create_steps
@@ -48,14 +49,10 @@ def test_identity_key_and_ledger_do_not_reveal_the_statistics_of_a_site():
     assert add_payloads(addition.payload, [-int.from_bytes(masks)]) != payload
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has the total before rounding")
-def test_float_total_in_the_ledger_does_not_reveal_a_small_value():
-    def add_values(*values):
-        site_arrays = [{"sum": ArrayValues("float64", [value])} for value in values]
-        first, *others = (encode_arrays(create_layout(arrays), arrays, 3) for arrays in site_arrays)
-        return add_payloads(first, map(int.from_bytes, others))
-
-    assert add_values(1e12, 2e12, 1e-6) == add_values(1e12, 2e12, 2e-6)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an accurate total has the digits that the others lack")
+def test_total_of_float32_values_does_not_reveal_a_small_value():
+    values = np.float32([3.1e8, 2.7e8, 12.345]).tolist()
+    assert add_dithered_values(values)[1] % 32 != pytest.approx(values[2])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the default of min_updates stops growing at 3")

@@ -5,6 +5,7 @@ that makes it non-negative. No value may exceed the type's maximum divided by th
 overflows its lane or its type. The integer is multiplied by a prime, so a total with a remainder shows a fault.
 """
 
+import hashlib
 import math
 import struct
 import sys
@@ -25,6 +26,10 @@ MAX_PAYLOAD_BYTES = 4 * 1024 * 1024
 
 _CHECK_PRIME = 2**64 - 59
 _CHECK_BYTES = 8
+# An eighth of each value's spacing keeps the dither of a total below the half spacing at which its rounding changes.
+_DITHER_SHIFT = 3
+# A shorter value, such as a count or a float32, stays exact, so that it cancels exactly.
+_MIN_DITHERED_BIT_COUNT = 25
 
 Dtype = Literal["int64", "float64"]
 
@@ -116,10 +121,12 @@ def count_payload_bytes(layout: Layout) -> int:
     return _CHECK_BYTES + sum(spec.size * _LANE_FORMATS[spec.dtype].byte_count for spec in layout)
 
 
-def encode_arrays(layout: Layout, arrays: Mapping[str, ArrayValues], contributor_count: int) -> bytes:
-    """Return a site's unmasked payload."""
+def encode_arrays(
+    layout: Layout, arrays: Mapping[str, ArrayValues], contributor_count: int, dither_seed: bytes | None = None
+) -> bytes:
+    """Return a site's unmasked payload. A secret `dither_seed` randomizes the bits below each float's last one."""
     check_layout(layout, contributor_count)
-    lanes = []
+    lanes: list[bytes] = []
     for spec in layout:
         lane_format = _LANE_FORMATS[spec.dtype]
         bias = lane_format.max_units // contributor_count
@@ -134,6 +141,8 @@ def encode_arrays(layout: Layout, arrays: Mapping[str, ArrayValues], contributor
                     f"value {index} of the array {spec.name!r} is {value}; with {contributor_count} contributors, a "
                     f"magnitude above {_convert_units(spec.dtype, bias)} could overflow the {spec.dtype} total"
                 )
+            if dither_seed is not None and spec.dtype == "float64":
+                units = max(-bias, min(bias, units + _derive_dither(units, dither_seed + len(lanes).to_bytes(4))))
             lanes.append((units + bias).to_bytes(lane_format.byte_count))
     return (int.from_bytes(b"".join(lanes)) * _CHECK_PRIME).to_bytes(count_payload_bytes(layout))
 
@@ -167,6 +176,15 @@ def describe_total(layout: Layout, total: bytes) -> dict[str, Any]:
         sums[spec.name] = _nest_values(iter(struct.unpack_from(_get_struct_format(spec), total, offset)), spec.shape)
         offset += struct.calcsize(_get_struct_format(spec))
     return sums
+
+
+def _derive_dither(units: int, seed: bytes) -> int:
+    """Without it, the bits of a total below the spacing of the larger values are those of the smallest value."""
+    bit_count = units.bit_length() - sys.float_info.mant_dig - _DITHER_SHIFT
+    if bit_count < 0 or (units // (units & -units)).bit_length() < _MIN_DITHERED_BIT_COUNT:
+        return 0
+    random_bits = int.from_bytes(hashlib.shake_256(seed).digest(bit_count // 8 + 1))
+    return random_bits % (2 << bit_count) - (1 << bit_count)
 
 
 def _convert_units(dtype: Dtype, units: int) -> int | float:

@@ -4,7 +4,7 @@ Each pair of contributors shares a seed, whose keystream one adds and the other 
 identity keys and the statistic, so a site can submit at any time, also with a new disk (journal/pooled-statistics.md).
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from swarmledger.ledger.commands.statistic_records import DIGEST_SIZE, Statistic
 from swarmledger.ledger.encoding import encode_value, hash_value
 from swarmledger.ledger.signing import Signer
-from swarmledger.ledger.statistics import add_payloads
+from swarmledger.ledger.statistics import ArrayValues, add_payloads, encode_arrays
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import write_keystream
 
@@ -22,6 +22,18 @@ _CIPHER_BLOCK_BYTES = 16
 def compute_digest(signer: Signer, statistic: Statistic, payload: bytes) -> bytes:
     """Return the keyed hash of an unmasked payload, which confirms no guess. Round 0 has no update with a hash."""
     return signer.blind_hash(0, hash_value((statistic.name, statistic.definition, payload)))[:DIGEST_SIZE]
+
+
+def create_payload(
+    signer: Signer, study_id: bytes, statistic: Statistic, arrays: Mapping[str, ArrayValues], *, has_dither: bool
+) -> bytes:
+    """Return the site's unmasked payload. Equal `arrays` give the payload that it has declared, in any format."""
+    layout, count = statistic.definition.layout, len(statistic.keys)
+    payload = encode_arrays(layout, arrays, count)
+    if not has_dither or compute_digest(signer, statistic, payload) in statistic.digests:
+        return payload
+    label = b"statistic dither " + hash_value((study_id, statistic.name, statistic.definition, payload))
+    return encode_arrays(layout, arrays, count, signer.derive_secret(0, label))
 
 
 def mask_payload(signer: Signer, study_id: bytes, statistic: Statistic, payload: bytes) -> bytes:

@@ -29,8 +29,8 @@ from swarmledger.ledger.commands.statistics import (
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.members import MemberSet, normalize_name
 from swarmledger.ledger.signing import Key
-from swarmledger.ledger.statistics import ArrayValues, Layout, check_name, create_layout, encode_arrays
-from swarmledger.masking.statistics import compute_digest, mask_payload
+from swarmledger.ledger.statistics import ArrayValues, Layout, check_name, create_layout
+from swarmledger.masking.statistics import compute_digest, create_payload, mask_payload
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.privacy import refuse_unnoised_values
 from swarmledger.peer.queries import (
@@ -102,7 +102,9 @@ async def _create_operation(
     if contributor_key != peer.key:
         # Only that key can compute the digest, so the values cannot be compared.
         return statistic
-    payload = await peer.runtime.run_blocking(lambda: encode_arrays(layout, arrays, len(statistic.keys)))
+    payload = await peer.runtime.run_blocking(
+        lambda: create_payload(peer.signer, state.study_id, statistic, arrays, has_dither=state.rules.dithers_floats)
+    )
     index, digest = statistic.keys.index(peer.key), compute_digest(peer.signer, statistic, payload)
     if not statistic.digests[index]:
         await _check_site_differences(peer, statistic)

@@ -63,6 +63,8 @@ class FormatRules:
         self.has_closing_entries = version >= 6
         """Entries without updates follow the finish. Before, only an upgrade does (`format_5_upgrade.py`)."""
         self.has_model_drops = version >= 6
+        self.dithers_floats = version >= 6
+        """A site randomizes the bits below the last one of each float of a statistic."""
         self.replaces_final_keys = version >= 6
         """Of a consortium: its record of a finished study follows that study's closing entries."""
         self.awaits_interrupted_scores = version >= 6
