@@ -24,7 +24,8 @@ def test_predicted_merge_of_a_distant_update_is_not_committed(max_group_size):
         site = await stop_trainer_after_a_round(study)
         state, may_finish = study.checker.state, asyncio.Event()
         tensors = train_model(study.checker.models[-1], site.generator)
-        tensors["weights"] += 200
+        # The distance bound alone would reject the predicted merge of a much longer step.
+        tensors["weights"] += 25
         content, fields = safetensors.numpy.save(tensors), (state.round + 1, state.model_hash, 500)
         study.checker.submissions[hashlib.sha256(content).digest()] = Submission(site.key, *fields, tensors)
 
