@@ -10,6 +10,8 @@ import pytest
 from harness.polling import wait_until
 from harness.processes import run_command, run_json_command
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
+from swarmledger.site.directory import Site
+from swarmledger.site.reader import SiteReader
 from tests.support.cluster import create_weights
 
 pytestmark = pytest.mark.slow
@@ -99,6 +101,8 @@ def test_founder_that_lost_its_disk_after_its_consent_does_not_vote_as_that_disk
     consortium = create_consortium(3)
     proposal_id = consortium.propose_study("study", min_updates=3)
     consortium.approve_proposal(proposal_id, consortium[1:2])
+    with SiteReader(Site(consortium[1].path)) as reader:
+        (lost_incarnation,) = reader.studies[0].find_consent(bytes.fromhex(consortium[1].record["key"])).incarnations
     consortium[1].wipe()
     shutil.rmtree(consortium[1].path / "studies")
     consortium.start(consortium[1:2])
@@ -106,7 +110,12 @@ def test_founder_that_lost_its_disk_after_its_consent_does_not_vote_as_that_disk
     study = consortium.get_study("study")
     study.start_trainers()
     study.wait_for_round(2)
-    assert [name for entry in study.assert_agreement() for name in entry["new_incarnations"]] == [study[1].name]
+    recorded_names = [name for entry in study.assert_agreement() for name in entry["new_incarnations"]]
+    with SiteReader(Site(study[1].path)) as reader:
+        # If the site renews its consent before the founding, the genesis has the new disk already.
+        has_lost_disk = any(item.incarnation == lost_incarnation for item in reader.genesis.founders)
+        assert recorded_names == [study[1].name] * has_lost_disk
+        assert reader.history.state.members.find_by_name(study[1].name).incarnation != lost_incarnation
 
 
 def test_study_that_does_not_fit_is_refused_and_one_that_outgrows_its_quota_stops_alone(create_consortium):

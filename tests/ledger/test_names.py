@@ -7,7 +7,10 @@ import unicodedata
 import pytest
 from msgspec.structs import replace
 
-from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.commands.studies import apply_study_operation
+from swarmledger.ledger.commands.study_records import ProposeStudies
+from swarmledger.ledger.encoding import LedgerError, hash_value
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.members import check_member, normalize_name, split_address
 from swarmledger.ledger.names import is_normalized, is_printable
 from swarmledger.ledger.statistics import ArraySpec, ArrayValues, check_layout, check_name, create_layout
@@ -54,3 +57,15 @@ def test_ledger_accepts_every_name_that_this_interpreter_has_normalized():
         name = "".join(generator.choice(generator.choice([marks, decomposed])) for _ in range(3))
         assert is_normalized(normalize_name(name)), ascii(name)
     assert not is_normalized("e\u0301") and not is_normalized(" a")
+
+
+@pytest.mark.parametrize(
+    ("format_version", "names", "expected_count"),
+    [(6, ("\u00c9", "\u00e9"), 1), (6, ("\u2c00", "\u2c30"), 2), (5, ("\u2c00", "\u2c30"), 1)],
+)
+def test_only_format_5_folds_study_names_by_a_later_unicode_version(format_version, names, expected_count):
+    members, catalog = Study().state.members, ()
+    for name in names:
+        operation = ProposeStudies((name,), (hash_value(name),), (), 2, (bytes(16),))
+        catalog = apply_study_operation(catalog, members, members[0], operation, get_format_rules(format_version))
+    assert len(catalog) == expected_count

@@ -15,7 +15,7 @@
 """
 
 import unicodedata
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -40,7 +40,8 @@ from swarmledger.ledger.commands.study_records import (
 from swarmledger.ledger.encoding import HASH_SIZE, LedgerError, hash_value
 from swarmledger.ledger.formats.rules import FormatRules
 from swarmledger.ledger.governance import Proposal, ReplaceMember
-from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet, normalize_name
+from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet
+from swarmledger.ledger.names import fold_case, is_normalized
 from swarmledger.ledger.signing import Key
 
 Catalog = tuple[StudyProposal, ...]
@@ -56,7 +57,7 @@ def check_study_name(name: str) -> None:
     """The name is that of a directory at each site."""
     is_printable = not any(unicodedata.category(character) in ("Cc", "Cs", "Zl", "Zp") for character in name)
     is_file_name = is_printable and not name.startswith(".") and not set(name) & set("/\\")
-    if not (is_file_name and 0 < len(name.encode()) <= _MAX_NAME_BYTES and name == normalize_name(name)):
+    if not (is_file_name and 0 < len(name.encode()) <= _MAX_NAME_BYTES and is_normalized(name)):
         raise LedgerError(
             f"invalid study name {name!r}: it names a directory, so it needs 1 to {_MAX_NAME_BYTES} bytes in Unicode "
             "NFC form, without slashes, control characters, surrounding spaces or a leading dot"
@@ -80,7 +81,7 @@ def check_study_operation(operation: StudyOperation) -> None:
             raise LedgerError("a proposal needs one draft hash and one incarnation for each study")
         if len(operation.data_set_claims) not in (0, len(names)):
             raise LedgerError("a proposal needs one data set claim for each study, or none")
-        if len({name.casefold() for name in names}) < len(names):
+        if len(set(map(fold_case, names))) < len(names):
             raise LedgerError(f"two of the studies {', '.join(names)} have the same name")
         for name in names:
             check_study_name(name)
@@ -112,10 +113,12 @@ def find_proposal(catalog: Catalog, proposal_id: bytes) -> StudyProposal | None:
     return next((proposal for proposal in catalog if proposal.proposal_id == proposal_id), None)
 
 
-def find_creation_conflict(catalog: Catalog, members: MemberSet, names: Sequence[str]) -> str | None:
+def find_creation_conflict(
+    catalog: Catalog, members: MemberSet, names: Sequence[str], fold: Callable[[str], str] = str.casefold
+) -> str | None:
     """Return why no studies with `names` can be proposed. Some file systems ignore the case of a name."""
-    existing_names = {study.name.casefold(): study.name for _, _, study in iterate_studies(catalog)}
-    if name := next(filter(None, (existing_names.get(name.casefold()) for name in names)), None):
+    existing_names = {fold(study.name): study.name for _, _, study in iterate_studies(catalog)}
+    if name := next(filter(None, (existing_names.get(fold(name)) for name in names)), None):
         return f"the consortium already has a study named {name!r}; choose another name in study.toml"
     if len(existing_names) + len(names) > (max_count := _MAX_PARTICIPATION_COUNT // len(members)):
         return f"the consortium has {len(existing_names)} studies; with {len(members)} members the limit is {max_count}"
@@ -163,7 +166,10 @@ def apply_study_operation(
         (Consent(signer.key, signer.name, signer.address, operation.incarnations),),
     )
     is_valid = proposal.is_invited(signer.key) and not find_proposal(catalog, proposal.proposal_id)
-    conflict = find_creation_conflict(catalog, members, operation.names) or find_data_set_conflict(catalog, claims)
+    fold = fold_case if rules.has_fixed_case_folding else str.casefold
+    conflict = find_creation_conflict(catalog, members, operation.names, fold) or find_data_set_conflict(
+        catalog, claims
+    )
     return (*catalog, proposal) if is_valid and not conflict else catalog
 
 

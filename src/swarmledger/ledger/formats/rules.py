@@ -60,6 +60,8 @@ class FormatRules:
 
         self.counts_only_merges = version >= 6
         """An entry without updates uses up none of `max_rounds`. Before, only an entry of statistics is exempt."""
+        self.has_fixed_case_folding = version >= 6
+        """Study names are compared by `ledger/names.py`. Before, by the Unicode version of each interpreter."""
         self.has_closing_entries = version >= 6
         """Entries without updates follow the finish. Before, only an upgrade does (`format_5_upgrade.py`)."""
         self.has_model_drops = version >= 6
