@@ -7,7 +7,7 @@ import pytest
 from simulator.consortium.ledgers import CONSORTIUM_NAME
 from simulator.consortium.scenario import ConsortiumScenario
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.governance import AddMember, RemoveMember, SetLifecycle
+from swarmledger.ledger.governance import AddMember, RemoveMember, SetFormatVersion, SetLifecycle
 from swarmledger.peer.approvals import propose_change
 from swarmledger.peer.view import get_peer_state
 from tests.simulator import test_consortium_members
@@ -115,6 +115,25 @@ def test_consortium_of_format_5_names_the_upgrade(run_script, monkeypatch):
     async def run_steps(scenario):
         _, members, _ = await remove_majority(scenario)
         assert "study upgrade" in str(await request_finish(members[0]))
+
+    run_script(run_steps)
+
+
+def test_consortium_learns_of_an_earlier_removal_after_its_upgrade(run_script, monkeypatch):
+    for name in ("consortium_format_version", "study_format_version"):
+        monkeypatch.setattr(ConsortiumScenario, name, 5)
+
+    async def run_steps(scenario):
+        member, *_, leaver = sites = scenario.operators.members
+        await scenario.operators.exclude_site(plan := await start_study(scenario, sites), leaver)
+        await asyncio.sleep(10)
+        assert not get_record(plan, member).excluded_keys
+        upgrade, checker = SetFormatVersion(6), scenario.ledgers.by_name[CONSORTIUM_NAME].checker
+        checker.approvers[hash_value(upgrade)] = {machine.member.key for machine in sites}
+        for machine in sites[:3]:
+            await machine.run_operation(lambda supervisor: propose_change(supervisor.root, upgrade))
+        await scenario._wait_until(lambda: get_record(plan, leaver).excluded_keys == (leaver.member.key,), "the record")
+        assert get_state(scenario).format_version == 5
 
     run_script(run_steps)
 
