@@ -228,10 +228,18 @@ class ConsortiumScenario:
             for proposal, _, study in iterate_studies(
                 get_catalog(machine.supervisor.root) if machine.supervisor else ()
             ):
-                keys = self.ledgers.excluded_keys[study.name].intersection(item.key for item in proposal.consents)
+                keys = self._list_excluded_keys(study.name).intersection(item.key for item in proposal.consents)
                 if set(study.excluded_keys) != keys:
                     return f"{machine.name} has {len(study.excluded_keys)} exclusions of {study.name}, not {len(keys)}"
         return None
+
+    def _list_excluded_keys(self, name: str) -> set[bytes]:
+        """Include the keys that a removed site had before."""
+        replaced_keys = self.ledgers.by_name[CONSORTIUM_NAME].checker.history.replaced_keys
+        keys = set(self.ledgers.excluded_keys[name])
+        while earlier_keys := {replaced_keys[key] for key in keys if key in replaced_keys} - keys:
+            keys |= earlier_keys
+        return keys
 
     async def _wait_for_recovery(self) -> None:
         """Every ledger gets the expected members, all of which vote, and every study then merges or finishes."""
