@@ -96,6 +96,27 @@ def test_process_for_one_round_releases_only_its_own_lease(peer):
     wait_for_trainer_state(peer, "lost")
 
 
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_lease_survives_a_restart_of_the_peer_during_a_task(peer, has_ended):
+    client = Client(peer.path)
+    next(tasks := client.iter_tasks())
+    lease = tasks.gi_frame.f_locals["lease"]
+    first_request = lease._request
+    if has_ended:
+        client.end_training()
+    peer.kill()
+    peer.start()
+
+    def is_renewed():
+        request = lease._request
+        return request is not first_request and request.has_response.is_set() and request.is_open
+
+    wait_until(is_renewed, "the renewal of the lease")
+    assert peer.get_status()["trainer"] == ("ended" if has_ended else "training")
+    lease.close()
+    wait_for_trainer_state(peer, "ended" if has_ended else "lost")
+
+
 def test_restart_of_the_peer_does_not_undo_end_training(peer, monkeypatch):
     client = Client(peer.path)
     tasks = client.iter_tasks()

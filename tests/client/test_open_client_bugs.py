@@ -1,7 +1,6 @@
 """Known issues of the client's requests. Each test states the right behavior."""
 
 import contextlib
-import threading
 
 import numpy as np
 import pytest
@@ -10,7 +9,6 @@ import safetensors.numpy
 from swarmledger import Client
 from swarmledger.client import http
 from swarmledger.errors import SwarmLedgerError
-from tests.client import fake_peer
 
 
 @pytest.fixture
@@ -23,42 +21,6 @@ def test_get_model_does_not_repeat_its_request_for_a_deleted_model(peer, monkeyp
     peer.download_faults = ["prune"] * 20
     with pytest.raises(SwarmLedgerError, match="pruned"):
         Client(peer.site_directory).get_model()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lease counts as open until its socket reports the end")
-def test_lease_that_the_peer_has_dropped_in_an_outage_is_renewed(peer, monkeypatch):
-    handle_request, get_status, end_event = fake_peer._Handler.do_POST, peer.get_status, threading.Event()
-
-    def keep_lease_silent(handler):
-        handle_request(handler)
-        if handler.path.endswith("/lease"):
-            end_event.wait()
-
-    monkeypatch.setattr(fake_peer._Handler, "do_POST", keep_lease_silent)
-    with contextlib.ExitStack() as stack:
-        stack.callback(end_event.set)
-        tasks = stack.enter_context(contextlib.closing(Client(peer.site_directory).iter_tasks()))
-        task = next(tasks)
-        monkeypatch.setattr(peer, "get_status", lambda: get_status() | {"trainer": "lost"})
-        task.submit(task.weights, 1)
-        next(tasks)
-        assert peer.trainer_requests.count("lease") > 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wait for the next task renews a lease")
-def test_lease_that_ends_during_a_task_is_renewed(peer, monkeypatch):
-    handle_request, renewal_event = fake_peer._Handler.do_POST, threading.Event()
-
-    def record_renewal(handler):
-        if handler.path.endswith("/lease"):
-            renewal_event.set()
-        handle_request(handler)
-
-    with contextlib.closing(Client(peer.site_directory).iter_tasks()) as tasks:
-        # The fake peer ends each lease at once, as a restart does.
-        next(tasks)
-        monkeypatch.setattr(fake_peer._Handler, "do_POST", record_renewal)
-        assert renewal_event.wait(5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an HTTP upload has no checksum of the trainer")

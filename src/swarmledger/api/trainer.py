@@ -9,12 +9,14 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import refuse_evaluator
+from swarmledger.protocol.reports import TrainerState
 
 # A proxy closes a connection without data. The trainer's kernel acknowledges the data also while its process is busy.
 _KEEPALIVE_SECONDS = 2
 # The lease closes after 100 s without an acknowledgement, of that data or of the probes that replace it.
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 9, "TCP_USER_TIMEOUT": 98_000}
 _LEASE_HEADER = "X-Lease"
+_RENEWAL_HEADER = "X-Lease-Renewal"
 
 
 async def start_training(request: web.Request) -> web.Response:
@@ -41,7 +43,8 @@ async def hold_lease(request: web.Request) -> web.StreamResponse:
     response = web.StreamResponse()
     _enable_keepalive(request)
     with peer.trainer.hold_lease(request.headers.get(_LEASE_HEADER)):
-        await peer.trainer.record_training()
+        if _RENEWAL_HEADER not in request.headers or peer.trainer.state is not TrainerState.ENDED:
+            await peer.trainer.record_training()
         with contextlib.suppress(ConnectionError):
             await response.prepare(request)
             while True:

@@ -359,7 +359,7 @@ class Client:
                     break
                 # A new lease would undo `end_training`.
                 if not self.dry_run and (is_first_task or status.get("trainer") != "ended"):
-                    lease.renew()
+                    lease.renew(is_lost=status.get("trainer") == "lost")
                 if status["state"] == "forked":
                     raise SwarmLedgerError(status["warnings"][0])
                 if previous_task is not None and status["committed_round"] < previous_task.round:
