@@ -9,3 +9,5 @@ Found by CI, when changes to the data path shifted the simulator's schedule.
 **Fix.** A member whose chunks have moved in this round ranks below a neighbor that was only late earlier.
 
 **Test.** Seed 12 of `test_no_schedule_with_one_slow_link_stalls_a_round` fails without the fix.
+
+**A sibling.** One more byte in the status made seed 9 fail. That slow member had no owner weight, so no chunks of it moved, and three owners kept it as their relay after the leader had dropped its update. A member that was dropped as `upload_too_slow` now ranks as low.

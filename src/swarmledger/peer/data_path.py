@@ -10,7 +10,7 @@ from swarmledger.archive.file_store import FileStore
 from swarmledger.archive.holders import find_holders
 from swarmledger.archive.model_server import ModelServer
 from swarmledger.archive.model_store import ModelStore
-from swarmledger.ledger.entry import Entry
+from swarmledger.ledger.entry import Entry, ExclusionReason
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.masking.earlier_sums import RoundSummary
@@ -268,12 +268,18 @@ class DataPath:
 
         With several groups, such a member would otherwise relay the partial sums of the chunks that it gave up.
         """
-        plan = directive and (directive.prepare.ballot.proposer, directive.owner_weights, directive.excluded_owners)
+        plan = directive and (
+            directive.prepare.ballot.proposer,
+            directive.owner_weights,
+            directive.excluded_owners,
+            directive.drop_reasons,
+        )
         if plan != self._relay_plan:
             self._relay_plan = plan
             busy_keys, slow_keys = set(), set()
             if directive is not None:
                 keys, excluded = self._history.state.members.keys, set(directive.excluded_owners)
+                excluded.update(i for i, reason in directive.drop_reasons if reason is ExclusionReason.UPLOAD_TOO_SLOW)
                 slow_keys = {key for index, key in enumerate(keys) if index in excluded}
                 busy_keys = {key for key, weight in zip(keys, directive.owner_weights, strict=False) if not weight}
                 busy_keys.add(directive.prepare.ballot.proposer)
