@@ -8,4 +8,12 @@
 - **Cost:** one of two unrelated totals is hidden if they happen to differ by less than the minimum.
 - **Tests:** the last two of `tests/report/test_content.py`.
 
-A model acting as tester found what stays open: two cells of one array, such as the screened and enrolled patients in `[522, 519, 300]`, or a cell and a count of another shape. Nothing tells such nested counts from two bins of a histogram, most of which a comparison of all cells would hide. No fix was built. `tests/report/test_open_report_bugs.py` has the expected failure.
+## Two cells at different positions
+
+- **Found by** a model acting as tester of the report.
+- **Symptom:** the screened and enrolled patients in `[522, 519, 300]`, or a cell beside a count of another shape, showed a difference of 3.
+- **Cause:** nothing tells such nested counts from two bins of a histogram, so they were not compared.
+- **Fix:** the array is rounded to multiples of the minimum, and labeled in all three formats. A histogram keeps every bin, and the arrays with the fewest cells stay exact.
+- **Rejected:** rounding only the close cells, which the total and the other cells give back. Rounding every count, which makes a cohort's size inexact without need.
+- **Cost:** most histograms with many bins are rounded, by up to 5 per bin by default, and so are two classes of nearly equal size. `statistics show` and `--min-count 1` give the exact counts.
+- **Tests:** `tests/report/test_close_counts.py`

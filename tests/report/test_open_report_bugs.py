@@ -7,7 +7,6 @@ from swarmledger import Client
 from swarmledger.api.warnings.training import check_divergences
 from swarmledger.errors import RequestError
 from tests.ledger.builders import Study, hash_text
-from tests.report.test_content import hide_arrays
 from tests.support.cluster import run_command
 
 
@@ -46,9 +45,3 @@ def test_site_repeats_its_statistic_after_a_key_replacement(create_cluster):
     Client(new_peer.path).submit_statistics("cohort", {"labels": [450, 65]})
     with pytest.raises(RequestError, match="'labels' is"):
         Client(new_peer.path).submit_statistics("cohort", {"labels": [450, 65, 1]})
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report compares only totals and equal positions")
-@pytest.mark.parametrize("arrays", [{"flow": [522, 519, 300]}, {"labels": [522, 300], "adult_cases": 519}])
-def test_report_hides_one_of_two_cells_with_a_small_difference(arrays):
-    assert hide_arrays(**arrays) != arrays

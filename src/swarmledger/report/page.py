@@ -202,7 +202,9 @@ def _create_sums(report: Report) -> Iterator[Element]:
     for statistic in report.statistics:
         yield create_element("h3", statistic.name)
         yield create_element("p", f"The totals of {len(statistic.members)} sites: {', '.join(statistic.members)}")
-        yield from (_create_array_table(name, values) for name, values in statistic.sums.items())
+        for name, values in statistic.sums.items():
+            suffix = f", rounded to multiples of {report.min_count}" if name in statistic.rounded_arrays else ""
+            yield _create_array_table(name + suffix, values)
 
 
 def _create_array_table(name: str, values: Any) -> Element:

@@ -5,12 +5,15 @@ hidden too, and a hidden block always has a second row and column. The position 
 the choice would reveal. Arrays that may describe the same categories hide the same cells.
 
 The difference of two counts may be a count too, such as that of a cohort and its subset. If it is small, one is hidden.
+Two cells at different positions are often close by chance, as in any histogram, so their array is rounded instead.
 """
 
+import bisect
 import collections
+import itertools
 import math
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +26,12 @@ from swarmledger.report.roc import estimate_auc, list_curve_points
 
 _ArrayKey = tuple[str, str]
 """The names of a statistic and of its array."""
+
+
+class _Count(NamedTuple):
+    value: int
+    shape: tuple[int, ...]
+    flat_index: int
 
 
 def collect_statistics(
@@ -52,6 +61,13 @@ def collect_statistics(
             tables.append(table)
     totals = [_sum_counts(item) for table in tables for item in map(np.array, table.sums.values()) if _is_count(item)]
     hidden_values = hide_small_counts(tables, min_count)
+    notes += (
+        f"Rounded to multiples of {min_count}: the array {name!r} of {table.name!r}, because the difference between "
+        "one of its counts and another could be a small count."
+        for table in tables
+        for name in table.rounded_arrays
+    )
+    totals += (count for table, name in _list_exact_counts(tables) for count in _get_shown_cells(table, name).values())
     shown_counts: list[tuple[int, int]] = []
     # With one curve for each of several classes, the other classes' counts would reveal that of a rare one.
     for curve, counts in curves:
@@ -77,7 +93,7 @@ def _hide_class_counts(curve: RocCurve) -> None:
 
 
 def hide_small_counts(tables: Sequence[PooledStatistic], min_count: int) -> set[float]:
-    """Replace them and their complements with None, and return the replaced values.
+    """Replace them and their complements with None, round close counts, and return the values that must stay unknown.
 
     Two arrays of one shape share their hidden cells if they have the same statistic or the same name.
     """
@@ -105,7 +121,52 @@ def hide_small_counts(tables: Sequence[PooledStatistic], min_count: int) -> set[
         for (table, name), item in zip(arrays, values, strict=True):
             hidden_values.update(item[is_hidden].tolist())
             table.sums[name] = np.where(is_hidden, np.array(None), item.astype(object)).tolist()
-    return hidden_values
+    return hidden_values | _round_close_counts(tables, min_count)
+
+
+def _round_close_counts(tables: Sequence[PooledStatistic], min_count: int) -> set[float]:
+    """Round each array with a small difference within itself, or from an exact array with no more cells.
+
+    Return those cells' values. The whole array is rounded, because its total and its other cells would give them.
+    """
+    close_values: set[float] = set()
+    exact_counts: list[_Count] = []
+    for table, name in sorted(_list_exact_counts(tables), key=lambda pair: np.size(pair[0].sums[pair[1]])):
+        values, cells = np.array(table.sums[name], object), _get_shown_cells(table, name)
+        counts = [_Count(value, values.shape, index) for index, value in cells.items()]
+        all_counts = sorted(exact_counts + counts)
+        if close_counts := [count for count in counts if _has_close_count(count, all_counts, min_count)]:
+            close_values.update(count.value for count in close_counts)
+            for index, value in cells.items():
+                values.flat[index] = (value + min_count // 2) // min_count * min_count
+            table.sums[name] = values.tolist()
+            table.rounded_arrays.append(name)
+        else:
+            exact_counts = all_counts
+    return close_values
+
+
+def _has_close_count(count: _Count, sorted_counts: Sequence[_Count], min_count: int) -> bool:
+    """Equal positions of one shape are left out, because `_find_close_cells` has hidden those of a subset."""
+    limits = count.value - min_count + 1, count.value, count.value + 1, count.value + min_count
+    start, first_equal, after_equal, end = (bisect.bisect_left(sorted_counts, (limit,)) for limit in limits)
+    indices = itertools.chain(range(start, first_equal), range(after_equal, end))
+    return any(count[1:] != sorted_counts[index][1:] for index in indices)
+
+
+def _list_exact_counts(tables: Sequence[PooledStatistic]) -> list[tuple[PooledStatistic, str]]:
+    """Return the arrays whose shown cells are unrounded counts."""
+    return [
+        (table, name)
+        for table in tables
+        for name, values in table.sums.items()
+        if name not in table.rounded_arrays and _is_count(np.nan_to_num(np.array(values, float)))
+    ]
+
+
+def _get_shown_cells(table: PooledStatistic, name: str) -> dict[int, int]:
+    values = np.array(table.sums[name], object).flat
+    return {index: int(value) for index, value in enumerate(values) if value is not None}
 
 
 def _find_close_cells(counts: Mapping[_ArrayKey, NDArray[Any]], min_count: int) -> dict[_ArrayKey, Any]:

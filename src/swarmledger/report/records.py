@@ -71,6 +71,8 @@ class PooledStatistic(msgspec.Struct):
     name: str
     members: list[str]
     sums: dict[str, Any]
+    rounded_arrays: list[str] = []
+    """The names in `sums` whose counts are rounded to multiples of the report's `min_count`."""
 
 
 class RocCurve(msgspec.Struct):

@@ -61,6 +61,8 @@ def iterate_rows(report: Report) -> Iterator[Row]:
     for table in report.statistics:
         yield from (Row("contributor", site=site, name=table.name) for site in table.members)
         for field, values in table.sums.items():
+            if field in table.rounded_arrays:
+                yield Row("rounding", name=table.name, field=field, value=report.min_count)
             for indices, total in np.ndenumerate(np.array(values, object)):
                 position, value = " ".join(map(str, indices)), HIDDEN_TEXT if total is None else total
                 yield Row("statistic", name=table.name, field=field, position=position, value=value)
