@@ -224,3 +224,19 @@ def test_empty_site_directory_argument_is_refused(cli):
 def test_setting_without_meaning_is_refused(cli, content, expected_message):
     Path("study.toml").write_text(content)
     assert expected_message in cli.get_error(*GENESIS, *MEMBERS)
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ("", ["preprocessing_fingerprint", "max_steps_per_round"]),
+        ("max_steps_per_round = 200", ["preprocessing_fingerprint"]),
+        ('max_steps_per_round = 200\npreprocessing_fingerprint = "v1"', []),
+    ],
+)
+def test_genesis_warns_of_each_missing_safeguard(cli, settings, expected):
+    Path("study.toml").write_text(f'name = "trial"\n{settings}\n')
+    lines = cli.get_output(*GENESIS, *MEMBERS).splitlines()
+    assert [line.split()[2] for line in lines if line.startswith("Warning: without")] == expected
+    Path("genesis.json").unlink()
+    assert cli.get_json(*GENESIS, *MEMBERS).get("missing_safeguards", []) == expected

@@ -134,11 +134,10 @@ def test_warning_of_a_study_names_the_directory_that_its_command_accepts(create_
     assert "SITE_DIR " not in warning and "study set STUDY_DIR " in warning
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both settings are optional, and nothing names them")
 @pytest.mark.parametrize("setting", ["preprocessing_fingerprint", "max_steps_per_round"])
 def test_founding_warns_of_a_missing_safeguard(create_consortium, setting):
     result = run_command(*create_consortium(2).list_creation_arguments("tumor"))
-    assert setting in result.stderr
+    assert f"Warning: without {setting}" in result.stdout
 
 
 def test_status_of_a_peer_of_release_0_4_prints_no_traceback(create_cluster, cli, monkeypatch):  # noqa: F811

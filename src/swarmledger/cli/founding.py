@@ -19,6 +19,7 @@ from swarmledger.cli.options import (
 )
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table, show_progress
 from swarmledger.cli.records import print_fork_notice
+from swarmledger.cli.safeguards import describe_missing_safeguards
 from swarmledger.cli.secure_advice import list_secure_warnings
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import check_absent, write_file
@@ -224,7 +225,9 @@ def print_study(genesis: Genesis, as_json: bool, link_rate: float | None = None,
         **other_fields,
     }
     warnings = list_secure_warnings(layout) if settings.secure_aggregation else []
+    safeguards = describe_missing_safeguards([settings])
     if as_json:
+        fields |= {"missing_safeguards": list(safeguards)} if safeguards else {}
         sizes = {"model_bytes": layout.file_size, "update_bytes": update_bytes, "disk_bytes_per_day": daily_bytes}
         advice = {"recommended_compression": recommend_compression(layout, settings, link_rate)} if link_rate else {}
         print_json(fields | sizes | advice | ({"warnings": warnings} if warnings else {}))
@@ -235,7 +238,7 @@ def print_study(genesis: Genesis, as_json: bool, link_rate: float | None = None,
     if recommendation := describe_advice(layout, settings, link_rate):
         fields["recommendation"] = recommendation
     print_fields({**fields, "disk_use": disk_use})
-    for warning in warnings:
+    for warning in (*warnings, *safeguards.values()):
         print_line(warning)
 
 

@@ -16,6 +16,7 @@ from swarmledger.cli.assignments import parse_values, split_assignments
 from swarmledger.cli.options import DIRECTORY, INPUT_FILE, MODEL_PATH, ROUND_NUMBER, json_option, site_argument
 from swarmledger.cli.output import print_json, print_line, print_table, show_progress
 from swarmledger.cli.proposal_output import print_proposal
+from swarmledger.cli.safeguards import describe_missing_safeguards
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.code import sign_code
@@ -127,6 +128,8 @@ def create_study(
     for code, name in {item.code: item.name for item in settings_list if item.code}.items():
         ApprovalStore(site).approve_code(code, archive, name)
     changes = list(dict.fromkeys(changes))
+    if safeguards := describe_missing_safeguards(settings_list):
+        response["missing_safeguards"] = list(safeguards)
     print_proposal(response | ({"changed_settings": changes} if continue_from else {}), as_json)
     if not as_json:
         if changes:
@@ -135,6 +138,8 @@ def create_study(
             print_line(f"Each site's privacy spending continues from the study {accounts_state.settings.name}.")
         for name in response["studies"]:
             print_line(f"This site's directory of the study is {site.studies_path / name}")
+        for warning in safeguards.values():
+            print_line(warning)
 
 
 @click.command("list")
