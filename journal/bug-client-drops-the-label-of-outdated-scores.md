@@ -5,5 +5,4 @@
 - **Cause:** the API sets `is_confirmed` to false in that case, and the client dropped the field.
 - **Fix:** the lists of `get_evaluations` and `get_evaluator_scores` have `is_confirmed`, and the client logs a warning if it is false.
 - **Rejected:** raising. The other members of a finished study are usually stopped, and its scores must stay readable.
-- **Open:** `report` shows the same scores without a note, because the disk does not record whether its peer has caught up.
 - **Test:** `test_scores_are_unconfirmed_after_a_block_level_rollback_and_a_reboot`

@@ -3,6 +3,7 @@ import json
 import pytest
 
 from swarmledger.cli.main import main
+from swarmledger.cli.score_confirmation import OUTDATED_SCORES_NOTE
 
 
 class CommandRunner:
@@ -19,6 +20,11 @@ class CommandRunner:
     def get_output(self, *arguments):
         exit_code, stdout, stderr = self.invoke(*arguments)
         assert (exit_code, stderr) == (0, "")
+        return stdout
+
+    def get_unconfirmed_csv(self, site_directory, *options):
+        exit_code, stdout, stderr = self.invoke("log", site_directory, "--csv", *options)
+        assert (exit_code, stderr) == (0, OUTDATED_SCORES_NOTE + "\n")
         return stdout
 
     def get_json(self, *arguments):

@@ -214,7 +214,7 @@ def test_audit_and_csv_state_the_reported_count_of_a_reweighted_update(cli):
     site = write_site(cli, study, lambda: [study.create_entry([update])])
     with SiteReader(site) as reader:
         assert create_bundle(reader, 1).summary["contributors"][0]["last_sample_count"] == 100
-    rows = csv.DictReader(io.StringIO(cli.get_output("log", site.path, "--csv")))
+    rows = csv.DictReader(io.StringIO(cli.get_unconfirmed_csv(site.path)))
     assert {row["sample_count"] for row in rows} == {"", "100"}
 
 

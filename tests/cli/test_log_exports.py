@@ -34,7 +34,7 @@ def study(tmp_path_factory):
 
 
 def test_csv_has_a_row_per_round_and_site_and_no_formula(study, cli):
-    output = cli.get_output("log", study.path, "--csv")
+    output = cli.get_unconfirmed_csv(study.path)
     assert output.startswith("\ufeffround,")
     rows = list(csv.DictReader(io.StringIO(output[1:])))
     escaped_names = ['\'=HYPERLINK("x"),Zürich', "../a;'@SUM(1)", "absent"]
@@ -50,7 +50,7 @@ def test_csv_has_a_row_per_round_and_site_and_no_formula(study, cli):
     )
     assert rows[-6]["evaluation.mean"] == row["base_model_metrics.mean"]
     assert float(row["base_model_metrics.mean"]) == entry["updates"][0]["base_model_metrics"]["mean"]
-    assert len(cli.get_output("log", study.path, "--csv", "--last", 1).splitlines()) == 4
+    assert len(cli.get_unconfirmed_csv(study.path, "--last", 1).splitlines()) == 4
     assert "only one of" in cli.get_error("log", study.path, "--csv", "--json")
 
 

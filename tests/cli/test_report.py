@@ -11,6 +11,7 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from swarmledger import Client
+from swarmledger.cli.score_confirmation import OUTDATED_SCORES_NOTE
 from tests.support.cluster import run_command, wait_until
 from tests.support.consortium import Consortium
 
@@ -86,7 +87,10 @@ def test_report_has_the_matrix_the_folds_and_the_pooled_results(site_path, cli):
     assert find_cell(report["folds"]["scores"], source="published", scope="mean")["mean"] is None
     (curve,) = report["roc_curves"]
     assert abs(curve["auc"] - roc_auc_score(LABELS, SCORES)) <= curve["max_binning_error"] < 0.002
-    assert report["notes"] == ["Omitted: the ROC curve 'rare' needs 10 or more samples of each class."]
+    assert report["notes"] == [
+        "Omitted: the ROC curve 'rare' needs 10 or more samples of each class.",
+        OUTDATED_SCORES_NOTE,
+    ]
     assert [item["sums"] for item in report["statistics"]] == [{UNUSUAL_NAME: [450, None, None]}]
     assert [site["merged_count"] for site in report["participation"]] == [2, 2, 2]
 

@@ -64,7 +64,7 @@ def test_model_and_scores_survive_wipes_and_enter_the_bundle(create_cluster, tmp
         "late": {cluster[1].name: {"auc": 0.25}},
     }
     cluster[0].stop()
-    assert run_json_command("model", "list", cluster[0].path) == {"models": models}
+    assert run_json_command("model", "list", cluster[0].path) == {"models": models, "may_lack_scores": True}
     run_json_command("audit", cluster[0].path, "--model", cluster.model_path, "--output", tmp_path / "bundle.json")
     assert run_json_command("verify", "--bundle", tmp_path / "bundle.json")["published_models"] == models
 

@@ -128,7 +128,6 @@ def test_scores_are_unconfirmed_after_a_block_level_rollback_and_a_reboot(create
     assert list_scores(peer) == [0.1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk does not record whether its peer has caught up")
 def test_report_of_a_site_that_has_missed_a_correction_has_a_note(create_study):
     cluster = create_study(3, start=False, round_interval_seconds=600)
     cluster.start()
@@ -142,3 +141,30 @@ def test_report_of_a_site_that_has_missed_a_correction_has_a_note(create_study):
     wait_until(cluster[2].get_status)
     report = run_json_command("report", cluster[2].path)
     assert any("outdated" in note for note in report["notes"]) or 0.1 in [item["value"] for item in report["scores"]]
+
+
+def test_offline_commands_label_scores_unless_the_directorys_peer_has_caught_up(create_study, tmp_path):
+    cluster = create_study(1, start=False, round_interval_seconds=600)
+    cluster.start()
+    put_score(peer := cluster[0], 0.99)
+
+    def list_labels(path):
+        best, bundle_path = ("log", path, "--best", "auc", "--mode", "max"), tmp_path / "bundle.json"
+        bundle_path.unlink(missing_ok=True)
+        texts = [
+            run_command(*best).stdout,
+            run_command("log", path, "--csv").stderr,
+            run_command("model", "list", path).stdout,
+            run_command("audit", path, "--model", cluster.model_path, "--output", bundle_path).stdout,
+            str(run_json_command("report", path)["notes"]),
+        ]
+        documents = run_json_command(*best), run_json_command("model", "list", path)
+        return {"may be outdated" in text for text in texts} | {"may_lack_scores" in item for item in documents}
+
+    assert list_labels(peer.path) == {False}
+    peer.kill()
+    assert list_labels(peer.path) == {True}
+    copy_path = shutil.copytree(peer.path, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock*"))
+    peer.start()
+    put_score(peer, 0.1)
+    assert list_labels(copy_path) == {True}

@@ -10,6 +10,7 @@ import click
 from swarmledger.cli.options import DIRECTORY, MODEL_PATH, json_option
 from swarmledger.cli.output import format_score_rows, print_json, print_line, print_result, print_table, show_progress
 from swarmledger.cli.records import print_fork_notice
+from swarmledger.cli.score_confirmation import OUTDATED_SCORES_NOTE, are_scores_confirmed, create_outdated_field
 from swarmledger.client.http import ApiConnection
 from swarmledger.client.model import TRANSFER_TIMEOUT_SECONDS, format_model_path
 from swarmledger.errors import SwarmLedgerError
@@ -91,12 +92,13 @@ def retract_command(study_directory: Path, name: str, as_json: bool) -> None:
 @json_option
 def list_command(study_directory: Path, as_json: bool) -> None:
     """List the published models with each site's scores. It reads the disk, so the peer may be stopped."""
-    with SiteReader(_open_study(study_directory)) as reader:
+    is_confirmed = are_scores_confirmed(site := _open_study(study_directory))
+    with SiteReader(site) as reader:
         reader.check_database()
         print_fork_notice(reader)
         models = [describe_published_model(model) for model in read_published_models(reader)]
     if as_json:
-        print_json({"models": models})
+        print_json({"models": models} | create_outdated_field(is_confirmed))
         return
     rows: list[list[object]] = [["MODEL", "PUBLISHER", "RETRACTED", "EVALUATED BY", "SAMPLE COUNT", "METRICS"]]
     for model in models:
@@ -107,6 +109,8 @@ def list_command(study_directory: Path, as_json: bool) -> None:
     if rows := [[name, *row] for name, item in scores for row in format_score_rows(item)]:
         print_line("")
         print_table([["MODEL", "EVALUATOR", "SAMPLE COUNT", "METRICS"], *rows])
+    if not is_confirmed:
+        print_line(OUTDATED_SCORES_NOTE)
 
 
 def _open_study(study_directory: Path) -> Site:

@@ -20,6 +20,7 @@ from swarmledger.cli.output import (
     print_table,
     show_progress,
 )
+from swarmledger.cli.score_confirmation import OUTDATED_SCORES_NOTE, are_scores_confirmed, create_outdated_field
 from swarmledger.cli.spreadsheet import write_csv
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import open_atomically
@@ -55,13 +56,15 @@ def log_command(
         raise click.UsageError("--best METRIC and --mode max|min must be passed together")
     if sum([as_csv, run_directory is not None, as_json or metric is not None]) > 1:
         raise click.UsageError("pass only one of --csv, --tensorboard, and --json or --best")
-    with SiteReader(Site(site_directory)) as reader:
+    site, shows_scores = Site(site_directory), metric is not None or as_csv or run_directory is not None
+    is_confirmed = not shows_scores or are_scores_confirmed(site)
+    with SiteReader(site) as reader:
         first_round = max(0, reader.committed_round + 1 - entry_count) if entry_count else 0
         reader.check_history(first_round)
         print_fork_notice(reader)
         if metric is not None and mode is not None:
             reader.check_database()
-            _print_best_round(_find_best_round(reader, first_round, metric, mode), as_json)
+            _print_best_round(_find_best_round(reader, first_round, metric, mode), is_confirmed, as_json)
             return
         reader.scan_entries(first_round)
         entries = _describe_entries(reader, first_round)
@@ -79,6 +82,8 @@ def log_command(
                     change = format_change(describe_change(item.proposal.change))
                     print_line(f"After round {reader.committed_round}: {change}")
         reader.check_database()
+    if not is_confirmed:
+        click.echo(OUTDATED_SCORES_NOTE, err=as_csv)
 
 
 @click.command("export")
@@ -256,12 +261,14 @@ def _find_best_round(reader: SiteReader, first_round: int, metric: str, mode: st
     return best
 
 
-def _print_best_round(best: dict[str, Any], as_json: bool) -> None:
+def _print_best_round(best: dict[str, Any], is_confirmed: bool, as_json: bool) -> None:
     if as_json:
-        print_json(best)
+        print_json(best | create_outdated_field(is_confirmed))
         return
     evaluator_scores = best.pop("evaluator_scores", [])
     print_fields(best | {field: format_list(best[field]) for field in ("members_without_score", "estimated_members")})
     if (pruned_round := best["better_pruned_round"]) is not None:
         print_line(f"The retention policy has pruned the model of round {pruned_round}, which has the best score.")
     print_evaluator_scores(evaluator_scores)
+    if not is_confirmed:
+        print_line(OUTDATED_SCORES_NOTE)

@@ -20,6 +20,7 @@ from swarmledger.cli.output import (
 )
 from swarmledger.cli.privacy import print_privacy
 from swarmledger.cli.records import print_fork_notice, verify_stored_models
+from swarmledger.cli.score_confirmation import OUTDATED_SCORES_NOTE, are_scores_confirmed
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors
 from swarmledger.ledger.commands.studies import iterate_studies
@@ -127,6 +128,7 @@ def _write_audit_bundle(site: Site, model_path: Path, output_path: Path, as_json
     if output_path.exists() and any(map(output_path.samefile, ModelFile(model_path).file_paths)):
         raise click.UsageError("--output must not be the --model file")
     digest = _hash_study_model(model_path, site.read_genesis())
+    is_confirmed = are_scores_confirmed(site)
     with SiteReader(site) as reader:
         model_round = find_model_round(reader, digest.model_hash)
         with show_progress("Verifying entries", model_round) as advance:
@@ -136,6 +138,8 @@ def _write_audit_bundle(site: Site, model_path: Path, output_path: Path, as_json
     if reader.database_error is not None:
         click.echo(f"Note: {reader.database_error}; repeat the audit at another site, or after recovery", err=True)
     _print_summary(bundle.summary, as_json, f"Check it anywhere with `swarmledger verify --bundle {output_path}`.")
+    if not is_confirmed and not as_json:
+        print_line(OUTDATED_SCORES_NOTE)
 
 
 def _hash_study_model(path: Path, genesis: Genesis) -> ModelDigest:
