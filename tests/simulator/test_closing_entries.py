@@ -11,6 +11,7 @@ from swarmledger import tuning
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import DropModels, RemoveMember, ReplaceMember, SetFormatVersion, SetSettings
 from swarmledger.peer import approvals
+from swarmledger.peer.queries import get_latest_round
 from swarmledger.peer.view import create_view, get_peer_state
 from tests.simulator.scenarios import assert_scenario_passes, wait_until
 from tests.simulator.test_command_limits import REFUSAL, send_score, send_scores_until_refusal
@@ -142,6 +143,27 @@ def test_finished_study_with_a_full_log_upgrades_once_every_member_supports_it(u
         assert "auc" in str(second.peer.history.scoreboard.get_site_scores(0)[first.key])
 
     assert_scenario_passes(run_scenario, 3, max_rounds=1)
+
+
+def test_new_disk_and_new_key_start_at_the_checkpoint_of_a_closing_entry(use_format_5):
+    async def run_scenario(study):
+        await wait_for_finish(study)
+        _, replaced, leaver, joiner = study.sites
+        await apply_change(study, UPGRADE)
+        replace_disk(study, replaced)
+        await wait_until_voting(study, replaced)
+        await apply_change(study, DropModels((2, 3)))
+        study.active_sites.append(joiner)
+        study.start_site(joiner)
+        await apply_change(study, ReplaceMember(leaver.name, leaver.key, joiner.member))
+        await wait_for_retained_models(study)
+        for site in (replaced, joiner):
+            await wait_until(study, lambda site=site: site.peer.history.is_complete, "the skipped entries")
+            assert site.peer.history.retained.model_hashes == study.checker.history.retained.model_hashes
+            assert (await send_request(study, site, get_latest_round))["round"] == 8
+        assert sum(count for name, count in study.checker.counters.items() if "checkpoint" in name) >= 2
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1, checkpoint_round_count=3, max_rounds=8)
 
 
 def test_upgrade_waits_if_no_new_disk_could_fetch_its_entry(use_format_5):

@@ -138,23 +138,43 @@ def test_site_that_a_finished_study_has_removed_stays_outside_under_a_new_key(ru
     run_script(run_steps)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upgrade's entry needs a majority of the old keys")
+def test_upgrade_repairs_a_finished_study_of_format_5_whose_replaced_key_was_needed(run_script):
+    async def run_steps(scenario):
+        scenario.genesis = replace(scenario.genesis, format_version=5)
+        scenario.operators.study_format_version = 5
+        await start_subset_study(scenario, sites := scenario.operators.members[:2])
+        await finish_study(scenario, sites)
+        await replace_key(scenario, sites[1])
+        await upgrade_consortium(scenario)
+        await asyncio.sleep(60)
+        assert get_state(scenario).format_version == 6
+
+    run_script(run_steps)
+
+
+async def upgrade_consortium(scenario):
+    members, upgrade = scenario.operators.members, SetFormatVersion(6)
+    scenario.ledgers.by_name["consortium"].checker.approvers[hash_value(upgrade)] = {
+        item.member.key for item in members
+    }
+    for machine in members[:3]:
+        await machine.run_operation(lambda supervisor: propose_change(supervisor.root, upgrade))
+
+
 def test_upgrade_of_the_consortium_repairs_a_study_that_has_finished_in_format_5(run_script):
     async def run_steps(scenario):
         scenario.genesis = replace(scenario.genesis, format_version=5)
         scenario.operators.study_format_version = 5
         await start_study(scenario, sites := list(scenario.operators.members))
         await finish_study(scenario, sites[:3])
-        error = await run_at_site(sites[0], propose_change(get_peer(sites[0]), upgrade := SetFormatVersion(6)))
+        error = await run_at_site(sites[0], propose_change(get_peer(sites[0]), SetFormatVersion(6)))
         assert "follows its consortium's format" in str(error)
         sites[3] = await replace_key(scenario, old_site := sites[3])
         await asyncio.sleep(30)
         await wait_for_suspension(scenario, sites[:3])
         assert old_site.member.key in get_state(scenario).members and get_state(scenario).format_version == 5
-        scenario.ledgers.by_name["consortium"].checker.approvers[hash_value(upgrade)] = {
-            item.member.key for item in sites
-        }
-        for machine in sites[:3]:
-            await machine.run_operation(lambda supervisor: propose_change(supervisor.root, upgrade))
+        await upgrade_consortium(scenario)
         await wait_for_members(scenario, sites)
 
     run_script(run_steps)

@@ -16,7 +16,11 @@ from tests.simulator.test_shared_files import apply_change
 ARRAYS = {"counts": ArrayValues("int64", list(range(200)))}
 
 
-def test_rounds_that_statistics_fill_do_not_count_toward_max_rounds():
+@pytest.mark.parametrize(("format_version", "merge_count"), [(5, 2), (6, 3)])
+def test_rounds_that_statistics_fill_do_not_count_toward_max_rounds(monkeypatch, format_version, merge_count):
+    """In format 5, the entry that resumes the study counts."""
+    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", format_version)
+
     async def run_scenario(study):
         tuning.MAX_ROUND_COMMAND_BYTES = 1000
         await asyncio.sleep(5)
@@ -26,7 +30,7 @@ def test_rounds_that_statistics_fill_do_not_count_toward_max_rounds():
         assert study.checker.state.round > 3 and not study.checker.state.is_finished
         await apply_change(study, SetLifecycle("resume"))
         await wait_until(study, lambda: study.checker.state.is_finished, "the finish")
-        assert sum(bool(entry.updates) for entry in study.checker.entries.values()) == 2
+        assert sum(bool(entry.updates) for entry in study.checker.entries.values()) == merge_count
 
     assert_scenario_passes(run_scenario, 3, start_paused=True, max_rounds=3)
 
