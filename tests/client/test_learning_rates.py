@@ -647,3 +647,40 @@ def test_late_phase_of_swalr_is_refused_with_an_alternative_that_follows_the_stu
         schedule.advance(step / 20)
         assert scheduler.get_last_lr() == expected_rates[step]
     assert expected_rates[19] == pytest.approx([0.05])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_uncounted_rounds_do_not_move_earlier_scores_into_the_warm_up(peer, monkeypatch, is_restarted):
+    """The warm-up sets absolute rates until round 3, and the score of round 4 halves the rate."""
+
+    class WarmUp(lr_scheduler.LRScheduler):
+        def get_lr(self):
+            return [(self.last_epoch + 1) / 4 if self.last_epoch < 4 else self.optimizer.param_groups[0]["lr"]]
+
+    def start_trainer():
+        model = torch.nn.Linear(1, 1)
+        optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
+        callback = SwarmCallback(model, peer.site_directory, sample_count=1, evaluate_model=lambda _: {"loss": 1.0})
+        callback.attach_scheduler(WarmUp(optimizer), 8)
+        scheduler = lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0)
+        callback.attach_scheduler(scheduler, monitor="loss")
+        callback.on_train_begin()
+        return callback, optimizer, scheduler
+
+    get_status, describe_entry = peer.get_status, peer.describe_entry
+
+    def get_format_6_status():
+        count = min(2, max(0, len(peer.models) - 5))
+        return get_status() | {"max_rounds": 8 + count, "uncounted_round_count": count}
+
+    monkeypatch.setattr(peer, "get_status", get_format_6_status)
+    monkeypatch.setattr(
+        peer, "describe_entry", lambda number: describe_entry(number) | ({"updates": []} if number in (5, 6) else {})
+    )
+    peer.max_rounds = 10
+    peer.scores = {index: [(1, {"loss": loss})] for index, loss in {1: 9, 2: 8, 3: 7, 4: 7, 7: 6}.items()}
+    rates = collect_rates(*(trainer := start_trainer()), 6)
+    if is_restarted:
+        trainer[0].close()
+        trainer = start_trainer()
+    assert rates + collect_rates(*trainer, 2) == [0.25, 0.5, 0.75, 1, 0.5, 0.5, 0.5, 0.5]

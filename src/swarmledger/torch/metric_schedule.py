@@ -3,10 +3,12 @@
 The scores are the `base_model_metrics` of merged updates. Unlike evaluations, they never change after their commit.
 """
 
+import bisect
 import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
-from typing import Any, NamedTuple
+from dataclasses import dataclass, field, replace
+from typing import Any
 
 from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.scheduler_counters import SchedulerCounters
@@ -19,11 +21,14 @@ _Reports = dict[str, tuple[int, float]]
 """The weight and the value of one metric, by the name of each site."""
 
 
-class RoundScore(NamedTuple):
+@dataclass(frozen=True)
+class RoundScore:
     """The metrics after the updates that `round` has merged. They describe the model of the round before."""
 
     round: int
     metrics: dict[str, float]
+    later_empty_round_count: int = field(default=0, compare=False)
+    """The committed rounds after `round` that have no update."""
 
 
 def is_metric_scheduler(scheduler: object) -> bool:
@@ -78,6 +83,7 @@ class ScoreHistory:
         self._parent_rounds: dict[int, int] = {}
         """For each round that was read, the round from whose model it continues."""
         self._scores: list[RoundScore] = []
+        self._empty_rounds: list[int] = []
         self._metrics: defaultdict[str, _PooledMetric] = defaultdict(_PooledMetric)
 
     def fetch_scores(self, model_round: int) -> list[RoundScore]:
@@ -89,7 +95,13 @@ class ScoreHistory:
                 self._replay_rounds(targets[-1])
             self._add_entry(entry)
             self._parent_rounds[round_number] = targets[-1] if targets else round_number - 1
-        return list(self._scores)
+            if not entry["updates"]:
+                self._empty_rounds.append(round_number)
+        rounds = self._empty_rounds
+        return [
+            replace(score, later_empty_round_count=len(rounds) - bisect.bisect(rounds, score.round))
+            for score in self._scores
+        ]
 
     def _replay_rounds(self, last_round: int) -> None:
         """Fetch the entries again, because each site's score of each round would take too much memory."""

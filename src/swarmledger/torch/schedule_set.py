@@ -52,7 +52,7 @@ class ScheduleSet:
         for track in self.list_metric_tracks():
             if not any(name in metric_names for name in track.metric_names):
                 raise create_metric_error(track.scheduler, track.metric_names)
-        timed_scores = [(self._compute_study_time(score.round), score.metrics) for score in scores]
+        timed_scores = [(self._compute_score_time(score), score.metrics) for score in scores]
         for schedule in self._schedules:
             schedule.set_scores(timed_scores)
 
@@ -69,6 +69,10 @@ class ScheduleSet:
     def record_hook_rates(self) -> None:
         for schedule in self._schedules:
             schedule.record_hook_rates()
+
+    def _compute_score_time(self, score: RoundScore) -> float:
+        """Only the uncounted rounds before a score shift its time. Format 5 has none."""
+        return self._compute_study_time(score.round + min(score.later_empty_round_count, self._uncounted_round_count))
 
     def _compute_study_time(self, round_number: float) -> float:
         round_count = max(0, round_number - self._uncounted_round_count)
