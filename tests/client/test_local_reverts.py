@@ -216,3 +216,22 @@ def test_revert_on_a_real_peer_restores_local_tensors(found_study, tmp_path):
         train_step(model, callback)
     callback.close()
     assert_same_state(reverted_states[0], states[1])
+
+
+@pytest.mark.parametrize(
+    "target_round",
+    [3, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file names the model"))],
+)
+def test_successor_follows_a_missed_revert_of_the_last_update(start_fake_peer, peer, target_round):
+    """The site has loaded the model of round 3 last, and has no record of that of round 2."""
+    callback = start_trainer(model := create_model(), peer.site_directory)
+    states = train_rounds(model, callback)
+    model.norm.running_mean += 1
+    callback._local_sync.store_update(4, list)
+    callback.close()
+    (path,) = peer.site_directory.glob(f"local-tensor-history/*/{hash_bytes(peer.models[2])}*")
+    path.unlink()
+    commit_revert(peer, target_round)
+    successor, _ = found_successor(start_fake_peer, peer, 4, has_history=True)
+    start_trainer(model := create_model(), successor.site_directory).close()
+    assert_same_state(model.state_dict(), states[target_round])

@@ -75,14 +75,15 @@ def read_predecessor_substitute(
 
 
 def has_missed_return(files: LocalFiles, metadata: dict[str, str], model_hash: str, revert_round: int) -> bool:
-    """Return whether the site has loaded `model_hash` and then a later model, and has followed no revert since.
+    """Return whether the site has loaded `model_hash`, has continued past it, and has followed no revert since.
 
     `metadata` is that of the site's last file of the predecessor, and `revert_round` the last revert that it follows.
     """
     rounds = _list_study_history(files, metadata)
     model_rounds = [number for number, path in rounds if path.name.startswith(model_hash)]
     last_round = max((number for number, _ in rounds), default=0)
-    return bool(model_rounds) and max(model_rounds) < last_round and revert_round <= last_round
+    reached_round = max(last_round, int(metadata.get(TRAINED_ROUND_KEY, 0)))
+    return bool(model_rounds) and max(model_rounds) < reached_round and revert_round <= last_round
 
 
 def _list_study_history(files: LocalFiles, metadata: dict[str, str]) -> list[tuple[int, Path]]:
