@@ -8,6 +8,8 @@ from swarmledger.errors import SwarmLedgerError
 from tests.client.test_private_steps import GHOST, start_trainer  # noqa: F401
 from tests.client.test_torch_privacy import Trainer, list_settings, nn, opacus, peer, pytestmark, torch  # noqa: F401
 
+from swarmledger.torch.private_layers import watch_layer_calls  # isort: skip
+
 
 class Gate(nn.Module):
     def __init__(self):
@@ -36,14 +38,28 @@ def create_embedding(**options):
     return Network(nn.Embedding(2, 4, **options), lambda layer, inputs: layer((inputs > 0).long()).mean(1))
 
 
-def create_hooked_layer(hook):
+def create_hooked_layer(hook, **options):
     """The hook is added after the callback's."""
 
     def call_layer(layer, inputs):
-        with layer.register_forward_hook(lambda layer, inputs, output: hook(output)):
+        with layer.register_forward_hook(lambda layer, inputs, output: hook(output), **options):
             return layer(inputs)
 
     return Network(nn.Linear(4, 4), call_layer)
+
+
+def create_globally_hooked_layer(hook):
+    def call_layer(layer, inputs):
+        with nn.modules.module.register_module_forward_hook(lambda layer, inputs, output: hook(output)):
+            return layer(inputs)
+
+    return Network(nn.Linear(4, 4), call_layer)
+
+
+def create_patched_layer(change_output):
+    layer = nn.Linear(4, 4)
+    layer.forward = lambda inputs: change_output(nn.Linear.forward(layer, inputs))
+    return Network(layer, lambda layer, inputs: layer(inputs))
 
 
 def create_custom_convolution():
@@ -59,6 +75,12 @@ CASES = {
     "scaling-hook": (lambda: create_hooked_layer(lambda output: 4 * output), "forward hook"),
     "in-place-hook": (lambda: create_hooked_layer(lambda output: output.mul_(4)), "forward hook"),
     "reading-hook": (lambda: create_hooked_layer(lambda output: None), None),
+    "first-hook": (lambda: create_hooked_layer(lambda output: 4 * output, prepend=True), "forward hook"),
+    "global-hook": (lambda: create_globally_hooked_layer(lambda output: 4 * output), "forward hook"),
+    "global-in-place-hook": (lambda: create_globally_hooked_layer(lambda output: output.mul_(4)), "forward hook"),
+    "global-reading-hook": (lambda: create_globally_hooked_layer(lambda output: None), None),
+    "scaling-forward": (lambda: create_patched_layer(lambda output: 4 * output), "replaced forward"),
+    "wrapping-forward": (lambda: create_patched_layer(lambda output: output), None),
     "nested-reflection": (create_custom_convolution, None),
     "reflection": (lambda: create_convolution(1, "reflect"), "padding_mode='reflect'"),
     "same-circular": (lambda: create_convolution("same", "circular"), "padding_mode='circular'"),
@@ -93,3 +115,21 @@ def test_release_with_wrong_bias_norms_is_refused_only_for_ghost_clipping(start_
     with pytest.raises(SwarmLedgerError, match=r"FastGradientClipping with Opacus 1\.5\.3"):
         start_trainer(**GHOST)
     start_trainer().take_step()
+
+
+@pytest.mark.parametrize(("factor", "problem_count"), [(1, 0), (4, 1)])
+def test_hook_of_an_fsdp_unit_may_only_cast_the_output(factor, problem_count):
+    layer, problems = type("FSDPModule", (nn.Linear,), {})(4, 4), set()
+    layer.register_forward_hook(lambda layer, inputs, output: (factor * output).bfloat16())
+    with contextlib.ExitStack() as hooks:
+        watch_layer_calls(layer, hooks, problems)
+        layer(torch.ones(2, 4))
+    assert len(problems) == problem_count
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only forward hooks are checked")
+def test_hook_that_scales_the_gradient_of_a_parameter_is_refused(start_trainer):  # noqa: F811
+    trainer = start_trainer(**GHOST)
+    trainer.module[0].bias.register_hook(lambda gradient: 2 * gradient)
+    with pytest.raises(SwarmLedgerError):
+        trainer.take_step()

@@ -24,7 +24,8 @@ REDUCED_KEY = "swarmledger_is_reduced"
 SCHEDULED_KEY = "swarmledger_is_scheduled"
 # The rate of a checkpoint that has not followed a `StudySchedule`, until the next `advance`.
 LOADED_RATE_KEY = "swarmledger_loaded_rate"
-# Marks a group whose state only the verified steps of a study with a privacy budget have produced.
+# Marks a group whose state only the verified steps of a study with a privacy budget have produced. It is True in
+# the process of those steps, and a checksum of the state in a checkpoint.
 VERIFIED_KEY = "swarmledger_is_verified"
 
 Group = dict[str, Any]

@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from typing import Any
 
 import torch
+from torch.utils.hooks import RemovableHandle
 
 from swarmledger.torch.dtensors import get_class_names
 
@@ -22,34 +23,54 @@ def watch_layer_calls(module: torch.nn.Module, hooks: ExitStack, problems: set[s
         if list(layer.parameters(recurse=False)) and layer not in inner_layers:
             watcher = _LayerWatcher(f"the layer {name!r} of class {type(layer).__name__}", problems)
             hooks.enter_context(layer.register_forward_pre_hook(watcher.check_call, with_kwargs=True))
-            hooks.enter_context(layer.register_forward_hook(watcher.record_output, prepend=True))
+            watcher.first_hook_id = hooks.enter_context(layer.register_forward_hook(watcher.record_output)).id
             watcher.last_hook_id = hooks.enter_context(layer.register_forward_hook(watcher.check_output)).id
+            hooks.callback(watcher.remove_global_hook)
 
 
 class _LayerWatcher:
     """Its hooks are methods, so that a script can pickle the module. A copy of the module gets its own `problems`."""
 
+    first_hook_id: int
     last_hook_id: int
 
     def __init__(self, subject: str, problems: set[str]) -> None:
         self._subject, self._problems = subject, problems
         self._outputs: list[tuple[torch.Tensor, int]] = []
+        self._global_hook: RemovableHandle | None = None
+        self._layer_id = 0
 
     def check_call(self, layer: Any, arguments: Sequence[Any], options: Mapping[str, Any]) -> None:
         self._outputs.clear()
+        self.remove_global_hook()
+        self._layer_id = id(layer)
         if _is_trained(layer):
-            # The script may have added a hook since the last call.
+            # The script may have added a hook since the last call. Global hooks precede the layer's own.
+            layer._forward_hooks.move_to_end(self.first_hook_id, last=False)
             layer._forward_hooks.move_to_end(self.last_hook_id)
+            if global_hooks := vars(torch.nn.modules.module)["_global_forward_hooks"]:
+                self._global_hook = torch.nn.modules.module.register_module_forward_hook(self.record_output)
+                global_hooks.move_to_end(self._global_hook.id, last=False)
             if problem := _describe_problem(layer, arguments, options):
                 self._problems.add(f"{self._subject} {problem}")
 
-    def record_output(self, layer: torch.nn.Module, arguments: object, output: object) -> None:
-        # FSDP's own hook may cast the output.
-        if _is_trained(layer) and isinstance(output, torch.Tensor) and "FSDPModule" not in get_class_names(layer):
+    def remove_global_hook(self) -> None:
+        if self._global_hook is not None:
+            self._global_hook.remove()
+            self._global_hook = None
+
+    def record_output(self, layer: torch.nn.Module, arguments: Sequence[Any], output: object) -> None:
+        if id(layer) == self._layer_id and not self._outputs and _is_trained(layer) and torch.is_tensor(output):
             self._outputs.append((output, output._version))
+            if _has_replaced_forward(layer, arguments, output):
+                self._problems.add(
+                    f"{self._subject} with a replaced forward that changes its output, because ghost clipping computes "
+                    "the norms for the forward of its class; change the output in the calling module instead"
+                )
 
     def check_output(self, layer: torch.nn.Module, arguments: object, output: object) -> None:
-        if any(output is not value or value._version != version for value, version in self._outputs):
+        self.remove_global_hook()
+        if any(value._version != version or not _is_kept(layer, value, output) for value, version in self._outputs):
             self._problems.add(
                 f"{self._subject} with a forward hook that changes its output, because ghost clipping omits the hook "
                 "from its norms; change the output in the calling module instead"
@@ -59,6 +80,25 @@ class _LayerWatcher:
 
 def _is_trained(layer: torch.nn.Module) -> bool:
     return layer.training and torch.is_grad_enabled() and any(item.requires_grad for item in layer.parameters())
+
+
+def _is_kept(layer: torch.nn.Module, value: torch.Tensor, output: object) -> bool:
+    """FSDP's own hook may cast the output."""
+    if output is value or "FSDPModule" not in get_class_names(layer):
+        return output is value
+    return torch.is_tensor(output) and _are_equal(value, output)
+
+
+def _has_replaced_forward(layer: torch.nn.Module, arguments: Sequence[Any], output: torch.Tensor) -> bool:
+    """A wrapper that only logs is valid. Opacus differentiates the replaced `forward` of a custom layer."""
+    if "forward" not in vars(layer) or _is_custom_layer(layer):
+        return False
+    with torch.no_grad():
+        return not _are_equal(type(layer).forward(layer, *arguments), output)
+
+
+def _are_equal(value: torch.Tensor, output: torch.Tensor) -> bool:
+    return value.shape == output.shape and torch.allclose(value.to(output), output, 0, 0, equal_nan=True)
 
 
 def _is_custom_layer(layer: torch.nn.Module) -> bool:
