@@ -25,7 +25,7 @@ services:
       SWARMLEDGER_ALLOW_PLAIN_HTTP: "1"
     volumes:
       - /var/lib/swarmledger/site:/site
-      # The site's privacy spending in all of its standalone studies.
+      # The site's privacy spending in all of its studies.
       - /var/lib/swarmledger/.local/state:/state
       # The host's memory outlives the container, so the peer can tell a restart from a rolled-back disk.
       - /dev/shm/swarmledger:/dev/shm

@@ -16,6 +16,7 @@ from swarmledger.ledger.commands.privacy import add_reservation
 from swarmledger.ledger.commands.privacy_records import NoisySteps, PrivacyAccount, ReserveSteps
 from swarmledger.ledger.settings import PrivacyBudget
 from swarmledger.peer import local_privacy_accounts
+from tests.consortium.conftest import create_consortium  # noqa: F401
 from tests.faults.test_privacy import BUDGET, MAX_STEP_COUNT, MECHANISM, assert_refused, take_steps
 from tests.support.cluster import run_command
 
@@ -62,6 +63,27 @@ def test_successors_of_one_study_share_the_budget(create_cluster, tmp_path):
 
     first, second = start_successor("first"), start_successor("second")
     assert [take_steps(first, 2), take_steps(second, 100), take_steps(first, 1)] == [2, MAX_STEP_COUNT - 6, 0]
+
+
+@pytest.mark.slow
+def test_standalone_study_and_consortium_share_the_budget(create_cluster, create_consortium):  # noqa: F811
+    (standalone,), consortium = create_cluster(1, privacy=NAMED_BUDGET).peers, create_consortium(1)
+    (first,) = consortium.create_study("first", privacy=NAMED_BUDGET).peers
+    assert [take_steps(standalone, 2), take_steps(first, 3), take_steps(standalone, 1)] == [2, 3, 1]
+    run_command("study", "finish", first.path)
+    first.wait_for_state("finished")
+    (second,) = consortium.create_study("second", privacy=NAMED_BUDGET).peers
+    assert [take_steps(second, 100), take_steps(standalone, 1)] == [MAX_STEP_COUNT - 6, 0]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing links two names, or two users' files")
+@pytest.mark.parametrize("difference", ["name", "user"])
+def test_site_has_one_budget_under_another_name_or_user(create_cluster, monkeypatch, tmp_path, difference):
+    take_steps(create_cluster(1, privacy=NAMED_BUDGET)[0], MAX_STEP_COUNT)
+    if difference == "user":
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
+    assert take_steps(create_cluster(2, privacy=NAMED_BUDGET)[difference == "name"], 1) == 0
 
 
 def test_peer_reserves_nothing_without_the_file(create_cluster, accounts_path):
@@ -116,3 +138,37 @@ def test_each_step_of_a_tree_of_studies_counts_once(monkeypatch, seed):
             assert sum(steps.step_count for steps in all_totals) == spent_counts[data_set]
             study.totals = add_reservation(account, operation.run_id, operation.steps).totals
             spent_counts[data_set] += operation.steps.step_count
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_each_step_of_consortia_and_standalone_studies_counts_once(monkeypatch, seed):
+    """A consortium's study inherits from its last one, whichever model it has, and may reserve nothing."""
+    monkeypatch.setattr(local_privacy_accounts, "hash_value", lambda genesis: genesis.study_id)
+    generator, recorded_studies, last_studies, spent_count = random.Random(seed), [], {}, 0
+    for index in range(15):
+        consortium_id = generator.choice([None, b"first", b"second"])
+        source = predecessor = generator.choice([None, *recorded_studies])
+        if consortium_id is not None and (last_study := last_studies.get(consortium_id)):
+            source = last_study
+            predecessor = generator.choice([None, *last_study.chain])
+        inherited_totals = source.totals if source else ()
+        study = SimpleNamespace(
+            study_id=bytes([index]),
+            predecessor=predecessor,
+            origin=consortium_id and SimpleNamespace(consortium_id=consortium_id),
+            settings=SimpleNamespace(privacy=PrivacyBudget(1, 1e-5)),
+            privacy_accounts=(account := PrivacyAccount("site", (b"key",), totals=inherited_totals),),
+            totals=inherited_totals,
+        )
+        is_continued = consortium_id is not None and consortium_id in last_studies
+        study.chain = [*(source.chain if is_continued else ()), study]
+        last_studies[consortium_id] = study
+        if is_continued and generator.random() < 0.3:
+            continue
+        operation = ReserveSteps("run", NoisySteps(2.0, 0.1, generator.randint(1, 9)), b"", 0)
+        plan_reservation = Mock(return_value=operation)
+        local_privacy_accounts.LocalAccount(study, account).record_reservation(plan_reservation, [])
+        assert sum(steps.step_count for steps in (*study.totals, *plan_reservation.call_args.args[0])) == spent_count
+        study.totals = add_reservation(account, operation.run_id, operation.steps).totals
+        spent_count += operation.steps.step_count
+        recorded_studies.append(study)

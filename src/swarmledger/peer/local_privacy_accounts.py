@@ -1,4 +1,4 @@
-"""Adds up a site's spending in standalone studies, which share no ledger and no site directory.
+"""Adds up a site's spending in standalone studies and consortia, which share no ledger and no site directory.
 
 One file of the operating system's user records each study's totals, before the study's ledger does. Two studies use
 the same records if they have the same `data_set`, which may be the default. A site is recognized by its name.
@@ -33,6 +33,12 @@ class _StudySpending(msgspec.Struct, frozen=True):
     inherited_totals: tuple[NoisySteps, ...]
     totals: tuple[NoisySteps, ...]
     """They include `inherited_totals`."""
+    consortium_id: str | None = None
+
+    @property
+    def account_id(self) -> str:
+        """A consortium's studies of one data set continue one account, whichever models they start from."""
+        return self.consortium_id or self.study_id
 
 
 class _AccountsFile(msgspec.Struct):
@@ -53,8 +59,8 @@ class LocalAccount:
             (account.member_name, *(name for name, _ in account.other_names)),
             tuple(steps for item in inherited_accounts for steps in item.totals),
             account.totals,
+            genesis.origin.consortium_id.hex() if genesis.origin else None,
         )
-        self._is_recorded = genesis.origin is None
         self._records: list[_StudySpending] = []
         state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
         self._path = Path(state_directory, "swarmledger/privacy-accounts.json")
@@ -63,8 +69,6 @@ class LocalAccount:
         self, plan_reservation: Callable[[list[NoisySteps]], ReserveSteps | None], other_totals: list[NoisySteps]
     ) -> ReserveSteps | None:
         """Call `plan_reservation` with `other_totals` and those of the other studies, and record its result. Blocks."""
-        if not self._is_recorded:
-            return plan_reservation(other_totals)
         with self._hold_lock():
             operation, account = plan_reservation([*other_totals, *self._list_other_totals()]), self._account
             if operation is not None:
@@ -89,12 +93,16 @@ class LocalAccount:
         records = [own, *(item for item in self._records if self._is_same_site(item) and item.study_id != own.study_id)]
         totals: dict[str | None, StepCounts] = defaultdict(Counter)
         inherited_totals: dict[str | None, StepCounts] = defaultdict(Counter)
-        for item in (record for record in records if record.data_set == own.data_set):
-            totals[item.study_id] |= _count_steps(item.totals)
-            inherited_totals[item.study_id] |= _count_steps(item.inherited_totals)
-            # The predecessor may have run on another machine, or with a release that kept no such file.
-            totals[item.predecessor_id] |= _count_steps(item.inherited_totals)
-        all_counts = sum((counts - inherited_totals[study_id] for study_id, counts in totals.items()), StepCounts())
+        records = [item for item in records if item.data_set == own.data_set]
+        account_ids: dict[str | None, str] = {item.study_id: item.account_id for item in records}
+        for item in records:
+            totals[item.account_id] |= _count_steps(item.totals)
+            predecessor_id = account_ids.get(item.predecessor_id, item.consortium_id or item.predecessor_id)
+            if predecessor_id != item.account_id:
+                inherited_totals[item.account_id] |= _count_steps(item.inherited_totals)
+                # The predecessor may have run on another machine, or with a release that kept no such file.
+                totals[predecessor_id] |= _count_steps(item.inherited_totals)
+        all_counts = sum((counts - inherited_totals[key] for key, counts in totals.items()), StepCounts())
         return list(_list_steps(all_counts - _count_steps(own.totals)))
 
     def _record_totals(self, totals: Iterable[NoisySteps]) -> None:
