@@ -132,3 +132,17 @@ def test_doctor_reports_the_end_of_the_certificate_validity(create_cluster, tmp_
     Authority(tmp_path / "ca.pem").issue_certificate(peer.path)
     with pytest.raises(SwarmLedgerError, match="another certificate"):
         ApiConnection.from_environment(environment).request_json("GET", "/v1/status")
+
+
+def test_trainer_accepts_a_renewal_by_the_same_issuer_without_the_agent(create_cluster, tmp_path):
+    peer, authority = create_cluster(1, start=False)[0], Authority(tmp_path / "ca.pem")
+    authority.enable_https(peer.path)
+    with (peer.path / "api.pem").open("a") as file:
+        file.write(authority.path.read_text())
+    peer.start()
+    environment = grant_access(Site(peer.path), AgentConfig(), create_run(tmp_path / "work"), is_remote=False)
+    authority.issue_certificate(peer.path)
+    assert ApiConnection.from_environment(environment).request_json("GET", "/v1/status")["name"] == peer.name
+    authority.issue_certificate(peer.path, "other.hospital.test")
+    with pytest.raises(SwarmLedgerError, match="another certificate"):
+        ApiConnection.from_environment(environment).request_json("GET", "/v1/status")

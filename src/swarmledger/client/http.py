@@ -111,8 +111,10 @@ class ApiConnection:
         if urlsplit(url.strip()).scheme == "https":
             ca_file = environment.get(CA_FILE_VARIABLE)
             ca_path = Path(ca_file).absolute() if ca_file else None
-            is_pinned = environment.get(PIN_VARIABLE) == "1"
-            verification = PinnedCertificate(ca_path) if ca_path and is_pinned else TrustedAuthorities(ca_path)
+            if ca_path and environment.get(PIN_VARIABLE) == "1":
+                verification = PinnedCertificate(ca_path, is_copy=True)
+            else:
+                verification = TrustedAuthorities(ca_path)
         connection = cls(*address, read_token(Path(token_file)), Path(token_file).parent, verification)
         connection._plain_http_environment = dict(environment)
         return connection

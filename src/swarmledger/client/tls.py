@@ -6,6 +6,7 @@ import re
 import socket
 import ssl
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -59,15 +60,22 @@ class PinnedCertificate(NamedTuple):
     """Accepts only the first certificate in `path`, whatever its names: `api_listen` need not be one of them."""
 
     path: Path
+    is_copy: bool = False
+    """A copy may miss a renewal, so it also accepts what `TrustedAuthorities` does, in a second connection."""
 
     def start_tls(self, stream: socket.socket, host: str) -> ssl.SSLSocket:
         certificate = read_certificates(self.path)[0]
+        address, timeout_seconds = stream.getpeername()[:2], stream.gettimeout()
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         tls_stream = _perform_handshake(context, stream, host)
         presented = ssl.DER_cert_to_PEM_cert(tls_stream.getpeercert(binary_form=True) or b"")
         if "".join(presented.split()) != "".join(certificate.split()):
             tls_stream.close()
+            if self.is_copy:
+                with suppress(SwarmLedgerError), socket.create_connection(address, timeout_seconds) as stream:
+                    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    return TrustedAuthorities(self.path).start_tls(stream, host)
             # This is transient during a renewal.
             raise ConnectionError(f"it presents another certificate than {self.path}; see the peer's log")
         return tls_stream
