@@ -43,7 +43,8 @@ def run_shell_script(peer, create_agent, code_directory, script, **config):
 
 def create_shell_command(site_path, script):
     visible_paths = list_visible_paths(site_path, site_path, site_path / "agent")
-    return create_isolated_command(["sh", "-c", script], list_hidden_paths(site_path), visible_paths)
+    list_path = site_path.with_name("mounts.json")
+    return create_isolated_command(["sh", "-c", script], list_hidden_paths(site_path), visible_paths, list_path)
 
 
 @pytest.mark.parametrize(("config", "expected"), [({}, 0), ({"hide_site_directory": False}, 4)])
@@ -96,6 +97,21 @@ def test_trainer_sees_no_token_of_another_study(
         wait_until((agent.data_path / f"{name}.started").exists, f"the trainer of {name}")
     wait_until((result_path := agent.data_path / study_name).exists, "the result")
     assert set(result_path.read_text().split()) == {study_name, *other_names}
+
+
+def test_trainer_starts_beside_many_files_in_the_work_directory(
+    create_consortium, create_agent, code_directory, tmp_path
+):
+    """Their paths exceed the 128 KiB that Linux permits for one argument."""
+    (work_path := tmp_path / "work").mkdir()
+    for index in range(700):
+        (work_path / f"{index:0200d}.out").touch()
+    (code_directory / "run.sh").write_text('ls "$WORK_PATH" | grep -c out$ > "$WORK_PATH/trial/result"')
+    create_study(consortium := create_consortium(1), "trial", code_directory, code={"command": ["sh", "run.sh"]})
+    config = {"work_directory": str(work_path), "environment": {"WORK_PATH": str(work_path)}}
+    agent = create_agent(consortium[0], **config).start()
+    wait_until(lambda: "the trainer has ended" in agent.log_path.read_text(), "the end of the run")
+    assert (work_path / "trial" / "result").read_text() == "700\n"
 
 
 def test_job_on_a_node_without_the_site_sees_no_token_of_another_study(
@@ -200,6 +216,7 @@ def test_trainer_keeps_its_user_and_its_access_to_data(user_id):
         (path / "scan").chmod(0o640)
         os.chown(path / "scan", 4712, 4713)
         command = create_shell_command(path / "site", "id -u; cat scan site/identity.key")
+        (path / "mounts.json").chmod(0o644)
         command[0], command[3] = "/usr/bin/python3", shutil.copy(command[3], path)
         options = {"user": user_id, "group": user_id, "extra_groups": [4713] if user_id else []}
         result = subprocess.run(command, cwd=path, capture_output=True, text=True, **options)
@@ -213,7 +230,7 @@ def test_command_does_not_run_without_user_namespaces(site_path):
 
 
 def test_missing_program_is_named(site_path):
-    command = create_isolated_command(["missing-program"], list_hidden_paths(site_path), [])
+    command = create_isolated_command(["missing-program"], list_hidden_paths(site_path), [], site_path / "mounts.json")
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == NOT_EXECUTABLE_EXIT_CODE and "cannot execute 'missing-program'" in result.stderr
 

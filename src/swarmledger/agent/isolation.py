@@ -24,10 +24,14 @@ _MS_RDONLY, _MS_REMOUNT, _MS_BIND, _MS_REC = 0x1, 0x20, 0x1000, 0x4000
 
 
 def create_isolated_command(
-    command: Sequence[str], hidden_paths: Sequence[str], visible_paths: Sequence[str]
+    command: Sequence[str], hidden_paths: Sequence[str], visible_paths: Sequence[str], list_path: Path
 ) -> list[str]:
-    """`visible_paths` are inside `hidden_paths`. A path that does not exist is ignored."""
-    return [sys.executable, "-I", "-S", __file__, json.dumps([hidden_paths, visible_paths]), *command]
+    """`visible_paths` are inside `hidden_paths`. A path that does not exist is ignored.
+
+    Both are written to `list_path`, because Linux limits an argument to 128 KiB.
+    """
+    list_path.write_text(json.dumps([hidden_paths, visible_paths]))
+    return [sys.executable, "-I", "-S", __file__, str(list_path), *command]
 
 
 def _check_result(function_name: str, result: int) -> None:
@@ -118,7 +122,7 @@ def _hide_paths(hidden_paths: set[Path], visible_paths: set[Path]) -> None:
 
 
 def main() -> None:
-    (hidden_texts, visible_texts), command = json.loads(sys.argv[1]), sys.argv[2:]
+    (hidden_texts, visible_texts), command = json.loads(Path(sys.argv[1]).read_text()), sys.argv[2:]
     try:
         _hide_paths(set(map(Path, filter(os.path.exists, hidden_texts))), set(map(Path, visible_texts)))
     except (OSError, AttributeError) as error:

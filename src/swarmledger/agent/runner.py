@@ -101,7 +101,8 @@ class Runner:
         )
         # A cluster's node that has none of these paths needs no user namespace.
         if any(map(os.path.exists, hidden_paths)):
-            command = create_isolated_command(command, hidden_paths, self._specification.visible_paths)
+            visible_paths = self._specification.visible_paths
+            command = create_isolated_command(command, hidden_paths, visible_paths, self._run.mounts_path)
         self._run.mark_process()
         # An orphan then becomes this process's child, whatever its session and its environment.
         if sys.platform == "linux":

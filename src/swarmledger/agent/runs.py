@@ -62,6 +62,7 @@ class Run:
         self.path = path
         self.code_path = path / "code"
         self.token_path = path / "trainer.token"
+        self.mounts_path = path / "mounts.json"
         self.lock_path = path / "lock"
         self.log_path = path.parents[1] / "trainer.log"
         self._specification_path, self._result_path = path / "run.json", path / "result.json"

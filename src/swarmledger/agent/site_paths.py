@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 from swarmledger.agent.isolation import create_isolated_command
@@ -84,8 +85,9 @@ def list_visible_paths(root_path: Path, site_path: Path, work_path: Path) -> lis
 
 def check_isolation(root_path: Path) -> None:
     """Raise SwarmLedgerError if this machine cannot hide the site's files."""
-    visible_paths = list_visible_paths(root_path, root_path, root_path)
-    command = create_isolated_command([sys.executable, "-ISc", ""], list_hidden_paths(root_path), visible_paths)
-    result = subprocess.run(command, cwd="/", stdin=subprocess.DEVNULL, capture_output=True, errors="replace")
+    hidden_paths, visible_paths = list_hidden_paths(root_path), list_visible_paths(root_path, root_path, root_path)
+    with tempfile.NamedTemporaryFile() as file:
+        command = create_isolated_command([sys.executable, "-ISc", ""], hidden_paths, visible_paths, Path(file.name))
+        result = subprocess.run(command, cwd="/", stdin=subprocess.DEVNULL, capture_output=True, errors="replace")
     if result.returncode:
         raise SwarmLedgerError(result.stderr.strip())
