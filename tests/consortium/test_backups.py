@@ -103,3 +103,22 @@ def test_backup_with_a_link_to_the_local_tensors_of_the_agent_fails(create_clust
             "verify", linked_path
         )
         run_command("verify", shutil.copytree(site.path, tmp_path / f"complete-{index}"))
+
+
+def test_backup_with_a_broken_link_to_local_tensors_fails(create_cluster, tmp_path):
+    """As on a backup server, which has neither the original nor the link's target."""
+    site = create_cluster(1)[0]
+    site.wait_for_state("ready")
+    site.stop()
+    backup_path = shutil.copytree(site.path, tmp_path / "backup")
+    (backup_path / "agent").mkdir()
+    (backup_path / "agent" / "notes").symlink_to(tmp_path / "absent")
+    run_command("verify", backup_path)
+    shutil.rmtree(backup_path / "agent")
+    tensor_name = "agent/study/state/local-tensors-study-key.safetensors"
+    for name in ("local-tensor-history", "agent", "agent/study", "agent/study/state", tensor_name):
+        (path := backup_path / name).parent.mkdir(exist_ok=True)
+        path.symlink_to(tmp_path / "absent")
+        assert f"{path} is a link to {tmp_path / 'absent'}, which does not exist" in get_error("verify", backup_path)
+        path.unlink()
+    run_command("verify", backup_path)

@@ -20,7 +20,7 @@ from swarmledger.agent.study import StudyTrainer
 from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors, read_text, write_file
-from swarmledger.site.directory import AGENT_CONFIG_NAME, AGENT_LOCK_NAME, Site
+from swarmledger.site.directory import AGENT_CONFIG_NAME, AGENT_LOCK_NAME, STANDALONE_WORK_NAME, Site
 from swarmledger.transport.sockets import is_loopback_name
 
 logger = logging.getLogger(__name__)
@@ -30,8 +30,6 @@ _REQUEST_TIMEOUT_SECONDS = 5.0
 _EXIT_TIMEOUT_SECONDS = 45.0
 _THREAD_COUNT = 8
 _UNFOUNDED_STATES = "invited", "proposed"
-# The name of a standalone study may be no file name.
-_STANDALONE_DIRECTORY_NAME = "study"
 
 
 class Agent:
@@ -108,7 +106,7 @@ class Agent:
         site, is_consortium = self._site, self._genesis.is_consortium
         for name in set(names) - self._studies.keys():
             site_path = site.studies_path / name if is_consortium else site.path
-            work_path = self._work_path / (name if is_consortium else _STANDALONE_DIRECTORY_NAME)
+            work_path = self._work_path / (name if is_consortium else STANDALONE_WORK_NAME)
             self._studies[name] = StudyTrainer(name, site, site_path, work_path, self._launchers)
 
     def _run_step(self) -> None:

@@ -53,7 +53,7 @@ def find_restore_problems(site: Site, stored_key: Key | None, work_path: Path) -
     """`stored_key` is the database's owner, and `work_path` the agent's. A consortium's site covers its studies."""
     if site.config.is_consortium_study:
         return []
-    problems = _find_shared_paths(site, work_path)
+    problems = _find_shared_paths(site, work_path) + _find_broken_links(site, work_path)
     token_names = directory.API_TOKEN_NAME, directory.READ_TOKEN_NAME
     for token_path in (path / name for path in (site.path, *list_study_paths(site)) for name in token_names):
         try:
@@ -87,6 +87,21 @@ def _find_shared_paths(site: Site, work_path: Path) -> list[str]:
         for path in paths
         if path.is_symlink()
         if (target := os.path.realpath(path)) == os.path.realpath(Path(original_path, path.relative_to(site.path)))
+    ]
+
+
+def _find_broken_links(site: Site, work_path: Path) -> list[str]:
+    """Return the links without a target that may lead to local tensors, whose absence no other check detects."""
+    study_paths = list_study_paths(site)
+    names = [directory.STANDALONE_WORK_NAME, *(path.name for path in study_paths)]
+    state_paths = [work_path / name / "state" for name in names]
+    paths = {item for path in state_paths for item in (path, *path.parents)}
+    paths.update(item for path in (site.path, *study_paths, *state_paths) for item in path.glob("local-tensor*"))
+    return [
+        f"{path} is a link to {os.path.realpath(path)}, which does not exist and may have held local tensors; repeat "
+        "the backup with a tool that follows links, such as `cp -aL`, or mount that path"
+        for path in sorted(paths)
+        if site.path in path.parents and os.path.islink(path) and not os.path.exists(path)
     ]
 
 

@@ -52,6 +52,8 @@ DELETED_NAME = "deleted"
 ABANDONED_NAME = "abandoned"
 SECURE_NAME = "secure"
 LOCK_NAME = "peer.lock"
+# Its directory in the agent's work_directory, because the name of a standalone study may be no file name.
+STANDALONE_WORK_NAME = "study"
 _SEEDS_NAME = "seeds.txt"
 _FILE_NAMES = CONFIG_NAME, MEMBER_NAME, IDENTITY_KEY_NAME, API_TOKEN_NAME, READ_TOKEN_NAME, GENESIS_NAME
 
