@@ -7,7 +7,7 @@ from swarmledger import Client
 from swarmledger.api.warnings.training import check_divergences
 from swarmledger.errors import RequestError
 from tests.ledger.builders import Study, hash_text
-from tests.support.cluster import run_command
+from tests.support.cluster import run_command, run_json_command, wait_until
 
 
 @pytest.mark.parametrize(("distance", "warning_count"), [(0.1, 0), (0.3, 1)])
@@ -21,15 +21,28 @@ def test_site_that_has_taken_all_steps_is_divergent_only_beyond_their_ratio(dist
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=RequestError, reason="all histograms have the same array names")
-def test_sites_pool_the_curve_of_another_model_after_a_removal(create_cluster):
-    cluster = create_cluster(4, start_paused=True)
+def test_sites_pool_the_curve_of_other_samples_after_a_removal(create_cluster):
+    cluster, labels = create_cluster(4, start_paused=True), [0] * 5 + [1] * 4
     for peer in cluster:
-        Client(peer.path).submit_score_histogram("first-model", [0, 1], [0.2, 0.8])
+        Client(peer.path).submit_score_histogram("first-model", labels, [0.5] * 9)
     for peer in cluster[:3]:
         run_command("member", "remove", peer.path, cluster[3].name)
     cluster[3].wait_for_state("removed")
-    Client(cluster[0].path).submit_score_histogram("second-model", [0, 1], [0.1, 0.9])
+    for peer in cluster[:3]:
+        wait_until(lambda peer=peer: len(peer.get_status()["members"]) == 3, "the removal")
+    # With the same samples, the class counts of both totals would differ by those of the removed site.
+    client, inverted = Client(cluster[0].path), [1 - label for label in labels]
+    with pytest.raises(RequestError, match="sample_set"):
+        client.submit_score_histogram("second-model", labels, labels)
+    for values in (labels, inverted):
+        with pytest.raises(RequestError, match="class counts"):
+            client.submit_score_histogram("second-model", values, labels, bin_count=50, sample_set="external")
+    for peer in cluster[:3]:
+        Client(peer.path).submit_score_histogram("second-model", labels * 2, labels * 2, sample_set="external/2027")
+    client.get_statistics("second-model")
+    report = run_json_command("report", cluster[0].path)
+    assert {item["name"]: item["auc"] for item in report["roc_curves"]} == {"first-model": 0.5, "second-model": 1}
+    assert not report["statistics"]
 
 
 @pytest.mark.slow

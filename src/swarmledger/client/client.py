@@ -223,15 +223,19 @@ class Client:
         *,
         from_logits: bool = False,
         bin_count: int = DEFAULT_BIN_COUNT,
+        sample_set: str | None = None,
         members: Iterable[str] | None = None,
         timeout_seconds: float | None = 300,
     ) -> None:
         """Add this site's samples to the statistic `name`, from which `report` computes a pooled ROC curve and AUC.
 
         `labels` are 0 or 1, and `scores` the probabilities of 1, or its logits with `from_logits`. Only two histograms
-        leave the site, under the rules of `submit_statistics`.
+        leave the site, under the rules of `submit_statistics`. `sample_set` names the samples, if they are not those of
+        the earlier curves. Only curves of different sample sets may differ by one or two contributors.
         """
-        arrays = create_score_histograms(labels, scores, from_logits=from_logits, bin_count=bin_count)
+        arrays = create_score_histograms(
+            labels, scores, from_logits=from_logits, bin_count=bin_count, sample_set=sample_set
+        )
         self.submit_statistics(name, arrays, members, timeout_seconds)
 
     def get_statistics(self, name: str, timeout_seconds: float | None = 300) -> dict[str, NDArray[Any]]:

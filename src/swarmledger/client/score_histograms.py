@@ -11,8 +11,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-POSITIVES_NAME = "roc_positives"
-NEGATIVES_NAME = "roc_negatives"
+from swarmledger.ledger.statistics import get_histogram_names
+
 DEFAULT_BIN_COUNT = 1000
 
 _MAX_BIN_COUNT = 32768
@@ -22,11 +22,18 @@ _MAX_LOGIT = 110.0
 
 
 def create_score_histograms(
-    labels: ArrayLike, scores: ArrayLike, *, from_logits: bool = False, bin_count: int = DEFAULT_BIN_COUNT
+    labels: ArrayLike,
+    scores: ArrayLike,
+    *,
+    from_logits: bool = False,
+    bin_count: int = DEFAULT_BIN_COUNT,
+    sample_set: str | None = None,
 ) -> dict[str, NDArray[Any]]:
     """Return the number of positive and of negative samples in each bin, the lowest scores first."""
     if not 2 <= operator.index(bin_count) <= _MAX_BIN_COUNT:
         raise ValueError(f"bin_count must be from 2 to {_MAX_BIN_COUNT}, got {bin_count}")
+    if sample_set is not None and not (isinstance(sample_set, str) and sample_set):
+        raise ValueError(f"sample_set must be a non-empty str or None, got {sample_set!r}")
     label_values, logits = _convert_vector("labels", labels), _convert_vector("scores", scores)
     if len(label_values) != len(logits):
         raise ValueError(f"labels has {len(label_values)} values, but scores has {len(logits)}")
@@ -41,7 +48,7 @@ def create_score_histograms(
     indices = np.searchsorted(edges, logits, "right")
     return {
         name: np.bincount(indices[label_values == label], minlength=bin_count)
-        for name, label in ((NEGATIVES_NAME, 0), (POSITIVES_NAME, 1))
+        for label, name in enumerate(get_histogram_names(sample_set))
     }
 
 

@@ -9,7 +9,7 @@ import hashlib
 import math
 import struct
 import sys
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, Literal, NamedTuple
 
 import msgspec
@@ -80,6 +80,18 @@ def check_name(subject: str, name: str) -> None:
 def check_recorded_name(subject: str, name: str, is_valid_text: Callable[[str], bool] = is_printable) -> None:
     if not (is_valid_text(name) and 0 < len(name.encode()) <= MAX_NAME_BYTES):
         raise LedgerError(f"{subject} must be 1 to {MAX_NAME_BYTES} bytes of printable text, got {name[:110]!r}")
+
+
+def get_histogram_names(sample_set: str | None) -> tuple[str, str]:
+    """Return the names of the negatives' and the positives' score histograms."""
+    suffix = "" if sample_set is None else f"/{sample_set}"
+    return f"roc_negatives{suffix}", f"roc_positives{suffix}"
+
+
+def list_histogram_names(array_names: Collection[str]) -> list[tuple[str, str]]:
+    """Return each result of `get_histogram_names` that is among `array_names`."""
+    candidates = (get_histogram_names(name.partition("/")[2] or None) for name in array_names)
+    return [names for names in dict.fromkeys(candidates) if all(name in array_names for name in names)]
 
 
 def create_layout(arrays: Mapping[str, ArrayValues]) -> Layout:

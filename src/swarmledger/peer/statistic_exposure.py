@@ -11,7 +11,14 @@ from numpy.typing import NDArray
 
 from swarmledger.ledger.commands.statistic_records import Statistic
 from swarmledger.ledger.signing import Key, Signer
-from swarmledger.ledger.statistics import ArrayValues, add_payloads, decode_total, describe_total, encode_arrays
+from swarmledger.ledger.statistics import (
+    ArrayValues,
+    add_payloads,
+    decode_total,
+    describe_total,
+    encode_arrays,
+    list_histogram_names,
+)
 from swarmledger.masking.statistics import mask_payload
 
 _ZERO_TOLERANCE = 1e-9
@@ -52,6 +59,18 @@ def find_aliases(name: str, values: Sequence[float], own_arrays: Sequence[Mappin
     if sum(value.as_integer_ratio()[0].bit_length() for value in set(values)) < _MIN_IDENTIFYING_BITS:
         return {name}
     return {name, *(alias for arrays in own_arrays for alias, item in arrays.items() if item == values)}
+
+
+def find_histogram_aliases(
+    name: str, arrays: Mapping[str, Sequence[float]], own_arrays: Sequence[Mapping[str, Sequence[float]]]
+) -> set[str]:
+    """If `name` is a score histogram, return this site's earlier ones with the same class counts, of any model."""
+
+    def list_class_counts(item: Mapping[str, Sequence[float]]) -> list[tuple[tuple[str, str], list[float]]]:
+        return [(names, sorted(sum(item[key]) for key in names)) for names in list_histogram_names(item)]
+
+    own_counts = [counts for names, counts in list_class_counts(arrays) if name in names and any(counts)]
+    return {names[0] for item in own_arrays for names, counts in list_class_counts(item) if counts in own_counts}
 
 
 def _create_rows(statistics: Sequence[Statistic], get_site_id: Callable[[Key], Key]) -> NDArray[np.float64]:

@@ -43,7 +43,7 @@ from swarmledger.peer.queries import (
     require_recovery,
     wait_for_leader_log,
 )
-from swarmledger.peer.statistic_exposure import find_aliases, isolates_sites, recover_own_arrays
+from swarmledger.peer.statistic_exposure import find_aliases, find_histogram_aliases, isolates_sites, recover_own_arrays
 from swarmledger.text import format_list
 
 
@@ -165,14 +165,15 @@ async def _check_combinations(peer: Peer, statistic: Statistic, arrays: Mapping[
             for operation in (command.operation for command in commands if command.signer == peer.key)
             if isinstance(operation, AddStatistic) and operation.name in submitted
         ]
-        for name, array in arrays.items():
-            aliases = find_aliases(name, array.values, own_arrays)
+        values = {name: array.values for name, array in arrays.items()}
+        for name in arrays:
+            aliases = find_aliases(name, values[name], own_arrays) | find_histogram_aliases(name, values, own_arrays)
             related = [item for item in others if any(spec.name in aliases for spec in item.definition.layout)]
             if isolates_sites(related, statistic, get_site_id, min_count):
                 raise LedgerError(
                     f"the statistics {format_list([repr(item.name) for item in related])} have the array {name!r}, or "
-                    "this site's values of it under another name, and a combination of the totals would expose fewer "
-                    f"than {min_count} sites; pass the members of one of them"
+                    "this site's values or class counts of it under another name, and a combination of the totals "
+                    f"would expose fewer than {min_count} sites; pass the members of one of them"
                 )
 
     await peer.runtime.run_blocking(check_arrays)

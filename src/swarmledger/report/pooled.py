@@ -18,9 +18,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmledger.client.score_histograms import NEGATIVES_NAME, POSITIVES_NAME
 from swarmledger.ledger.commands.statistic_records import Statistic
 from swarmledger.ledger.commands.statistics import describe_missing_total, describe_statistic
+from swarmledger.ledger.statistics import list_histogram_names
 from swarmledger.report.records import PooledStatistic, RocCurve
 from swarmledger.report.roc import estimate_auc, list_curve_points
 
@@ -44,9 +44,10 @@ def collect_statistics(
             notes.append(f"Omitted: {describe_missing_total(statistic, statistic.name)}.")
             continue
         table = PooledStatistic(statistic.name, **describe_statistic(statistic))
-        positives, negatives = (np.array(table.sums.get(name, 0)) for name in (POSITIVES_NAME, NEGATIVES_NAME))
+        names = next(iter(list_histogram_names(table.sums)), ("", ""))
+        negatives, positives = (np.array(table.sums.get(name, 0)) for name in names)
         if positives.ndim == 1 and positives.shape == negatives.shape and _is_count(np.stack([positives, negatives])):
-            del table.sums[POSITIVES_NAME], table.sums[NEGATIVES_NAME]
+            del table.sums[names[0]], table.sums[names[1]]
             counts = int(sum(positives.tolist())), int(sum(negatives.tolist()))
             if min(counts) < (required_count := max(1, min_count)):
                 omitted_totals.add(sum(counts))

@@ -34,6 +34,7 @@ from swarmledger.ledger.statistics import (
     count_payload_bytes,
     decode_total,
     describe_total,
+    list_histogram_names,
 )
 from swarmledger.text import format_list
 
@@ -177,10 +178,13 @@ def _check_difference(earlier: Statistic, statistic: Statistic, min_count: int) 
     earlier_names, names = ({spec.name for spec in item.definition.layout} for item in (earlier, statistic))
     if may_have_total(earlier) and (common_names := earlier_names & names):
         if 0 < (count := _count_other_sites(earlier, statistic) + _count_other_sites(statistic, earlier)) < min_count:
+            remedy = "rename the array if it holds another quantity"
+            if list_histogram_names(common_names):
+                remedy = "a new sample_set if the curve has other samples; with the same ones, it exposes class counts"
             raise LedgerError(
                 f"the statistic {earlier.name!r} also has the array {min(common_names)!r}, and its "
                 f"contributors differ by only {count}, whose values the difference of both totals would expose; "
-                "pass its members, or rename the array if it holds another quantity"
+                f"pass its members, or {remedy}"
             )
 
 
