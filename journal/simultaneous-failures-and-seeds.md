@@ -21,3 +21,5 @@ Before that change, with the checks of the merge and the timer for overdue round
 On the release candidate of 0.5.0, the two cases with six power losses fail 2 of 24 runs with seeds 1 to 12. Both lose the leader, and commit after 4.10 and 4.15 s instead of 3.75. In the one that was traced, the successor knew five failures when it sealed, and the sixth 1.5 s later, which is the time of one unanswered ping. So probably one member of that group started its pings only with the successor's directive.
 
 Pinging whenever another member is reported silent should save about half a second. It was not tried: it would add pings to every round of a study with an offline member, and the delay is within the promise.
+
+That guess was wrong. [The leader's wait for further failures](bug-simultaneous-failures-cost-several-lists.md) had two gaps.

@@ -18,6 +18,12 @@ from tests.simulator.scenarios import (
 
 MEMBER_COUNT = 32
 STUDY = {"parameter_count": 12_000, "max_group_size": 16, "round_interval_seconds": 40.0, "close_early": True}
+# A power loss is noticed by pings, whose phases depend on the seed.
+FAILURES = [
+    *((victim_count, False, 1, 0) for victim_count in (1, 6)),
+    *((victim_count, True, 1.5, 0) for victim_count in (1, 6)),
+    *(pytest.param(6, True, 1.5, seed, marks=pytest.mark.slow) for seed in range(1, 21)),
+]
 
 
 @pytest.fixture(autouse=True)
@@ -25,9 +31,8 @@ def use_heartbeat_interval_of_1000_members(monkeypatch):
     monkeypatch.setattr(tuning, "LEADER_HEARTBEATS_PER_SECOND", MEMBER_COUNT / 2.5)
 
 
-@pytest.mark.parametrize(("loses_power", "max_heartbeat_count"), [(False, 1), (True, 1.5)])
-@pytest.mark.parametrize("victim_count", [1, 6])
-def test_failed_members_cost_one_new_list(victim_count, loses_power, max_heartbeat_count):
+@pytest.mark.parametrize(("victim_count", "loses_power", "max_heartbeat_count", "seed"), FAILURES)
+def test_failed_members_cost_one_new_list(victim_count, loses_power, max_heartbeat_count, seed):
     async def run_scenario(study):
         await wait_for_full_round(study)
         leader = await wait_for_next_leader(study)
@@ -51,12 +56,13 @@ def test_failed_members_cost_one_new_list(victim_count, loses_power, max_heartbe
         assert list_sizes == {MEMBER_COUNT, MEMBER_COUNT - victim_count}
         assert study.loop.now - failed_at < max_heartbeat_count * detector.heartbeat_seconds
 
-    assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY)
+    assert_scenario_passes(run_scenario, MEMBER_COUNT, seed=seed, **STUDY)
 
 
-@pytest.mark.parametrize(("loses_power", "max_heartbeat_count"), [(False, 1), (True, 1.5)])
-@pytest.mark.parametrize("victim_count", [1, 6])
-def test_members_without_a_link_to_the_failed_leader_replace_it_soon(victim_count, loses_power, max_heartbeat_count):
+@pytest.mark.parametrize(("victim_count", "loses_power", "max_heartbeat_count", "seed"), FAILURES)
+def test_members_without_a_link_to_the_failed_leader_replace_it_soon(
+    victim_count, loses_power, max_heartbeat_count, seed
+):
     async def run_scenario(study):
         await wait_for_full_round(study)
         leader = await wait_for_next_leader(study)
@@ -72,7 +78,7 @@ def test_members_without_a_link_to_the_failed_leader_replace_it_soon(victim_coun
         assert len(get_latest_entry(study).updates) == MEMBER_COUNT - victim_count
         assert study.loop.now - failed_at < max_heartbeat_count * heartbeat_seconds
 
-    assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY)
+    assert_scenario_passes(run_scenario, MEMBER_COUNT, seed=seed, **STUDY)
 
 
 def test_member_that_stalls_briefly_keeps_its_update():

@@ -43,6 +43,7 @@ _REASON_BY_TRAINER_STATE = {
     TrainerState.LOST: ExclusionReason.TRAINER_LOST,
     TrainerState.REFUSED: ExclusionReason.UPDATE_REFUSED,
 }
+_SINGLE_REPORT_SECONDS = tuning.MAX_HEARTBEAT_SECONDS / 2
 
 
 class Planner:
@@ -117,6 +118,8 @@ class Planner:
         # The scale is set before the clock, because it is no new scale to the sites.
         draft.set_scale(directive.scale or draft.plan.scale)
         draft.now = now
+        # The first review awaits the members that have failed with the previous leader, as a later one would.
+        self._reviewed_candidate_count = len(self._state.members)
         draft.set_merge_attempt(directive.merge_attempt)
         draft.restart_transfers()
         draft.set_owners(Owners(self._state.members, directive.owner_weights, directive.excluded_owners))
@@ -204,13 +207,19 @@ class Planner:
         return self._slow_members.compute_next_weights(next_members)
 
     def _is_awaiting_confirmations(self) -> bool:
-        """After a failure, wait up to a heartbeat interval for other reported ones, so that one plan covers all."""
-        now = self._draft.now
+        """After a failure, wait up to a heartbeat interval for other reported ones, so that one plan covers all.
+
+        A single report may stem from a stalled link, and waits only as long as the groups' pings can be apart.
+        """
+        now, detector = self._draft.now, self._detector
         if self._reviewed_candidate_count <= len(self._table.candidates):
             self._first_failure_at = math.inf
             return False
         self._first_failure_at = min(self._first_failure_at, now)
-        return self._detector.is_failure_unconfirmed and now < self._first_failure_at + self._detector.heartbeat_seconds
+        if detector.is_failure_unconfirmed:
+            return now < self._first_failure_at + detector.heartbeat_seconds
+        has_report = self._state.members.group_count > 1 and not detector.reported_keys.isdisjoint(detector.online)
+        return has_report and now < self._first_failure_at + min(detector.heartbeat_seconds, _SINGLE_REPORT_SECONDS)
 
     def _is_list_frozen(self) -> bool:
         """A failed owner without a listed update is replaced at once, because that restarts no merge."""
