@@ -277,7 +277,8 @@ def test_interrupted_discard_leaves_no_database_without_its_log(tmp_path, monkey
 @pytest.mark.parametrize("offset", [0, 17, 25, 100, 5000, 30_000])
 def test_writer_removes_the_frames_after_the_damage(tmp_path, snapshots, offset):
     """SQLite would reuse the salts of a log without a valid transaction, and so the damage would be found again."""
-    files = [item for item in snapshots if int.from_bytes(item[LOG_NAME][12:16]) == 1][-1]
+    # The generation's last transaction makes a checkpoint, after which a prefix of the log gives a corrupt database.
+    files = [item for item in snapshots if int.from_bytes(item[LOG_NAME][12:16]) == 1][-2]
     assert find_damage(tmp_path, files, flip_bit(files[LOG_NAME], offset))
     disk = LocalDisk(tmp_path)
     assert disk.find_log_damage()
