@@ -100,6 +100,19 @@ def test_add_callback_is_refused(peer, tmp_path, train_until_finished):
     assert (trainer.evaluate()["eval_loss"], peer.updates) == (-100, {})
 
 
+def test_deepspeed_of_the_launcher_is_refused(peer, tmp_path):
+    """`accelerate launch --use_deepspeed` sets this flag of the Trainer, and leaves `args.deepspeed` unset."""
+
+    class LauncherCallback(TrainerCallback):
+        def on_train_begin(self, *_, **__):
+            trainer.is_deepspeed_enabled = True
+
+    trainer = create_trainer(tmp_path, [LauncherCallback(), SwarmCallback(peer.site_directory, sample_count=6)])
+    with pytest.raises(SwarmLedgerError, match="the launcher selects the sharding"):
+        trainer.train()
+    assert peer.updates == {}
+
+
 def test_two_ranks_submit_once_and_adopt(peer, tmp_path):
     ports = PortReservations()
     launcher = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2", "--master-addr=127.0.0.1"]

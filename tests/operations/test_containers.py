@@ -2,9 +2,11 @@
 
 import hashlib
 import os
+import re
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -62,3 +64,12 @@ def test_trainer_uses_shared_memory_if_it_shares_a_volume(create_cluster, tmp_pa
     assert (
         hashlib.sha256((peer.data_path / "models" / f"{model_hash}.safetensors").read_bytes()).hexdigest() == model_hash
     )
+
+
+def test_trainer_of_the_compose_file_has_a_user_name():
+    """The image has no account for its user ID, and PyTorch before 2.13 calls `getpass.getuser` in `torch.compile`."""
+    service = (Path(__file__).parents[2] / "packaging/compose.yaml").read_text().partition("\n  trainer:")[2]
+    variables = dict(re.findall(r"^ {6}([A-Z_]+): (\S+)$", service, re.MULTILINE))
+    option = "--map-user=" + re.search(r'user: "(\d+)', service)[1]
+    command = [shutil.which("unshare"), option, sys.executable, "-B", "-c", "import getpass; getpass.getuser()"]
+    subprocess.run(command, env=variables, check=True)

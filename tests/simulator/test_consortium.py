@@ -17,6 +17,18 @@ def find_first_invariant(seeds):
     return next(filter(None, (result.invariant for result in run_seeds(seeds, is_consortium=True))), None)
 
 
+@pytest.mark.parametrize("first_seed", range(0, 30, 5))
+def test_range_of_schedules_passes(first_seed):
+    results = run_seeds(range(first_seed, first_seed + 5), is_consortium=True)
+    assert [(result.seed, result.message) for result in results if result.invariant] == []
+
+
+def test_schedule_with_a_secure_sweep_passes():
+    result = next(result for result in run_seeds(range(30), is_consortium=True) if result.counters["secure sweeps"])
+    assert result.invariant is None, result.message
+    assert result.counters["secure merges"]
+
+
 def test_schedules_pass_and_are_reproducible():
     results = list(run_seeds([421, 45, 1, 1], is_consortium=True))
     assert [result.message for result in results if result.invariant] == []

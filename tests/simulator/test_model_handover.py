@@ -342,9 +342,10 @@ def test_withdrawal_ends_the_acceptance_of_a_model_loss():
     assert_scenario_passes(run_scenario, 3)
 
 
+@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 5))])
 @pytest.mark.parametrize("is_replaced", [False, True])
 @pytest.mark.parametrize("is_destroyed", [False, True])
-def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accepted(is_destroyed, is_replaced):
+def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accepted(is_destroyed, is_replaced, seed):
     async def run_scenario(study):
         holder, others = await stop_only_holder(study)
         if is_replaced:
@@ -364,11 +365,12 @@ def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accept
         if is_destroyed:
             # The count of the next members needs a heartbeat of each, and reaches the others with the leader's next.
             await wait_until(study, lambda: "model_lost" in list_warning_codes(others[0]), "the warning", 3)
-        else:
-            await wait_until(study, lambda: get_peer_state(holder.peer) == "removed", "the handover")
+            study.start_site(holder)
+        await wait_until(study, lambda: holder.peer and get_peer_state(holder.peer) == "removed", "the handover")
+        if not is_destroyed:
             assert_models_are_on_a_majority(study)
 
-    assert_scenario_passes(run_scenario, 3, joiner_count=int(is_replaced))
+    assert_scenario_passes(run_scenario, 3, joiner_count=int(is_replaced), seed=seed)
 
 
 def test_accepted_model_loss_permits_a_replacement_while_a_member_lacks_older_models(monkeypatch):

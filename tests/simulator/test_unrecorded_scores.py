@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from simulator.operators import apply_change
+from swarmledger import tuning
 from swarmledger.ledger import keep_best
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
 from swarmledger.peer.evaluations import submit_evaluation
@@ -48,6 +49,18 @@ def test_leader_that_missed_the_scores_gets_them_before_it_applies_a_policy():
         leader.stop_process(loses_power=False)
         resume_decisions()
         study.is_healed = True
+        await set_policy(study)
+        assert SCORES.keys() & study.checker.history.retained.model_hashes.keys() == {4}
+
+    assert_scenario_passes(run_scenario, 3, close_early=True)
+
+
+def test_policy_keeps_the_best_model_if_its_scores_exceed_the_limit_of_a_round():
+    async def run_scenario(study):
+        leader = await pause_after_score_timeout(study)
+        tuning.MAX_ROUND_COMMAND_BYTES, paused_round = 400, study.checker.state.round
+        await report_scores(study, leader)
+        assert study.checker.state.round > paused_round
         await set_policy(study)
         assert SCORES.keys() & study.checker.history.retained.model_hashes.keys() == {4}
 
