@@ -50,6 +50,7 @@ def test_header_does_not_call_an_unreachable_peer_ready(create_consortium, page,
     else:
         peer.kill()
     expect(page.locator("#notice")).to_contain_text("This page shows the state of")
+    expect(page.locator("#notice")).to_be_visible()
     assert "ready" not in page.locator("#identity").inner_text()
 
 

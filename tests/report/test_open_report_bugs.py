@@ -10,7 +10,7 @@ from tests.ledger.builders import Study, hash_text
 from tests.support.cluster import run_command, run_json_command, wait_until
 
 
-@pytest.mark.parametrize(("distance", "warning_count"), [(0.1, 0), (0.3, 1)])
+@pytest.mark.parametrize(("distance", "warning_count"), [(0.1, 0), (0.2, 0), (0.21, 1), (0.3, 1)])
 def test_site_that_has_taken_all_steps_is_divergent_only_beyond_their_ratio(distance, warning_count):
     study = Study(3, max_steps_per_round=200)
     updates = [study.create_update(index, step_count=1, distance=0.001) for index in (1, 2)]
