@@ -20,3 +20,14 @@ None has a prototype.
 | Masking keys in the ledger, rotated and deleted every few rounds | A site that has lost its disk cannot upload until an entry has its new key, and the secret must be kept out of backups. It needs new ledger records and a new recovery path. |
 
 The transport has forward secrecy, and peers delete masked chunks at the commit, so the thief needs a member that has recorded them.
+
+## Round 1 and the statistics
+
+[The masking keys](masking-keys.md) have since fixed every round but the first. These designs for the rest were worked out for format 6, and none was built.
+
+| Design | Obstacle |
+|---|---|
+| An entry without updates before the first merge | Every secure study would first merge in round 2, so scripts and `--round` arguments of 0.5.0 would name other models. |
+| Keys in decisions of round 1 | All masks of a round need the same keys, so uploads must wait for a decision that closes the list, and the round's masks and shares must then be created again. |
+| Keys in the genesis, from `member.json` and from a consortium's consents | The most promising: a founder that has lost its key already gets a new one from the next entry. `init` must store a key before a study exists, and 0.5.0 must still read `member.json` and the consents. |
+| A statistic names the masking keys of its opening, and each site keeps its key until it has submitted | Plain studies need the rotation too. A disk loss before a site's submission abandons the statistic. A site can no longer unmask its own earlier payloads, which [the check of renamed arrays](bug-combined-totals-reveal-a-site.md) needs, and a record of the values that the identity key opens would be the same leak. |

@@ -26,6 +26,7 @@ The whole payload is one integer, so a mask is one addition, and the ledger need
 ## Costs and limits
 
 - The masks have no forward secrecy. That follows from the requirement: if a wiped site can reproduce its masks from `identity.key` and the ledger, so can a thief of both.
+- Format 6 adds [dither](bug-float-total-reveals-a-small-value.md) to floats.
 - A site that stops between its two commands must repeat the same values. If it cannot compute them again, every site needs a new name.
 - With 1,000 contributors, a name holds 524 integers or 15 floats.
 - Two statistics of the largest size fill a round's 8 MiB of commands. A paused round then ends, and in a training round further commands wait for the entry.

@@ -8,6 +8,7 @@ import safetensors.numpy
 from nacl.public import PrivateKey
 
 from harness import HarnessError
+from swarmledger.errors import RequestError
 from swarmledger.ledger.signing import Signer
 from swarmledger.ledger.statistics import add_payloads, create_layout, encode_arrays
 from swarmledger.masking.seeds import Keyring
@@ -15,6 +16,8 @@ from swarmledger.masking.statistics import mask_payload
 from tests.cli.test_withdrawal import merge_updates
 from tests.client.conftest import found_study  # noqa: F401
 from tests.consortium.conftest import create_consortium  # noqa: F401
+from tests.consortium.test_previous_release import old_command  # noqa: F401
+from tests.faults.test_statistics import submit_concurrently
 from tests.ledger.builders import Study, hash_text
 from tests.ledger.test_statistic_dither import add_dithered_values
 from tests.ledger.test_statistics import create_counts, create_operations, get_statistic
@@ -65,7 +68,31 @@ def test_update_hashes_do_not_link_two_plain_studies(create_consortium):  # noqa
     consortium = create_consortium(1)
     studies = [consortium.create_study(name, **SETTINGS) for name in ("first", "second")]
     first, second = (study[0].get_entry(merge_updates(study, study.peers))["updates"][0] for study in studies)
-    assert first["update_hash"] != second["update_hash"]
+    assert first["update_hash"] != second["update_hash"] and first["distance"] != second["distance"]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any two sums are multiples of each other")
+def test_total_of_a_renamed_and_rescaled_array_is_refused(create_cluster):
+    cluster = create_cluster(4, start_paused=True)
+    names = [peer.name for peer in cluster[:3]]
+    submit_concurrently(cluster[:3], "first", [{"grams": 81234567}] * 3, members=names)
+    with pytest.raises(RequestError, match="combination"):
+        submit_concurrently(cluster.peers, "second", [{"kilograms": 81234.567}] * 4)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ledger compares only two totals at a time")
+def test_third_total_is_refused_if_its_contributors_run_the_previous_release(create_cluster, old_command):  # noqa: F811
+    """The three totals give the values of site 2, which runs this release and is no contributor to the last."""
+    cluster = create_cluster(5, start=False, founder_command=old_command, start_paused=True)
+    for peer in (others := [*cluster[:2], *cluster[3:]]):
+        peer.command = old_command
+    cluster.start()
+    for name, peers in (("first", cluster[:3]), ("second", cluster[2:])):
+        submit_concurrently(peers, name, [{"counts": 1}] * 3, members=[peer.name for peer in peers])
+    with pytest.raises(RequestError, match="combination"):
+        submit_concurrently(others, "third", [{"counts": 1}] * 4, members=[peer.name for peer in others])
 
 
 def test_publication_needs_the_publishers_own_list_of_local_tensors(found_study, tmp_path):  # noqa: F811
