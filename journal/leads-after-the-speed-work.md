@@ -26,7 +26,6 @@ Models acting as testers named these after they had tried the fixes and the nati
 - `_is_reset` takes a countdown from 1 to 0 for a reset, and decides for each shard separately.
 - A custom layer's tensor keyword arguments do not end its call in `layer_calls.py`.
 - `find_repeated_record` may raise `IndexError` for a `Subset` of a MONAI data set that is longer than its `data`.
-- A writer that `validation_step` opens in a plain object is restored to None, and opened again.
 - A full load turns `swarmledger_script_rate` into a list, which a later distributed save nests differently.
 - Shipped code of a standalone study can see `local-tensor-history/`.
 - `matrix_differences.py` ignores shrunk steps after a revert.

@@ -1,10 +1,12 @@
 """What `validation_step` changes during `evaluate_model` is undone as a whole, and nothing else is written."""
 
+import argparse
 import collections
 import contextlib
 import functools
 import io
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -13,6 +15,7 @@ import pytest
 
 pytest.importorskip("lightning")
 
+import lightning
 import torch
 
 from swarmledger.lightning.validation_state import restore_validation_state
@@ -177,9 +180,18 @@ def test_scripted_and_compiled_submodules_are_accepted():
     assert module.outputs == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an object with a file may be a writer")
-def test_outputs_in_an_object_with_an_open_file_are_removed():
-    module = Module(collector=(collector := SimpleNamespace(file=io.StringIO(), outputs=[])))
+@pytest.mark.parametrize(
+    "create_resource",
+    [
+        io.StringIO,
+        pytest.param(
+            threading.Lock,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="another thread may have appended"),
+        ),
+    ],
+)
+def test_outputs_in_an_object_with_an_unused_resource_are_removed(create_resource):
+    module = Module(collector=(collector := SimpleNamespace(resource=create_resource(), outputs=[])))
     run_evaluation(module, lambda _: collector.outputs.append(1))
     assert collector.outputs == []
 
@@ -275,9 +287,88 @@ def test_dictionary_that_grows_with_each_step_is_restored_without_reading_all_it
     assert module.predictions == {"history": [1]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a comparison does not show which thread has written")
-def test_flag_that_another_thread_sets_during_a_step_stays():
-    module = Module(job=(job := SimpleNamespace(is_preempted=False)))
-    with ThreadPoolExecutor() as executor:
-        run_evaluation(module, lambda _: executor.submit(setattr, job, "is_preempted", True).result())
-    assert job.is_preempted
+class Job:
+    is_preempted = False
+
+
+@pytest.mark.parametrize(
+    "job_class",
+    [
+        Job,
+        argparse.Namespace,
+        pytest.param(
+            SimpleNamespace,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a built-in class reports no write"),
+        ),
+    ],
+)
+def test_flag_that_another_thread_sets_during_a_step_stays(job_class):
+    def set_flags():
+        module.is_stopping = job.is_preempted = True
+
+    def change_state(module):
+        job.last_loss = module.last_loss = 1
+        executor.submit(set_flags).result()
+
+    module = Module(job=(job := job_class()), is_stopping=False)
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(int).result()
+        run_evaluation(module, change_state)
+    assert (vars(job), module.is_stopping, hasattr(module, "last_loss")) == ({"is_preempted": True}, True, False)
+    assert "__setattr__" not in vars(Job) | vars(Module)
+
+
+def test_write_of_a_thread_that_a_step_starts_is_undone():
+    module = Module(last_loss=None)
+    with ThreadPoolExecutor(1) as executor:
+        run_evaluation(module, lambda module: executor.submit(setattr, module, "last_loss", 1).result())
+    assert module.last_loss is None
+
+
+@pytest.mark.slow
+def test_compiled_method_that_assigns_an_attribute_is_not_compiled_for_each_evaluation():
+    def record_sum(module, inputs):
+        module.last_sum = inputs.sum()
+
+    module, graphs = Module(last_sum=None), []
+    function = torch.compile(record_sum, backend=lambda graph, _: graphs.append(graph) or graph, fullgraph=True)
+    for _ in range(4):
+        run_evaluation(module, lambda module: function(module, torch.ones(2)))
+    assert len(graphs) == 1 and module.last_sum is None
+
+
+def test_outputs_in_the_callbacks_and_data_of_the_trainer_are_removed():
+    class CollectingCallback(lightning.Callback):
+        pass
+
+    class CollectingDataModule(lightning.LightningDataModule):
+        pass
+
+    class CollectingDataset(torch.utils.data.Dataset):
+        pass
+
+    collectors = [CollectingCallback(), CollectingDataModule(), CollectingDataset(), CollectingDataset()]
+    for collector in collectors:
+        collector.outputs = []
+    loader = torch.utils.data.DataLoader(torch.utils.data.Subset(collectors[2], [0]))
+    trainer = SimpleNamespace(callbacks=collectors[:1], datamodule=collectors[1], val_dataloaders={"test": loader})
+    module = Module(dataset=collectors[3])
+    with restore_validation_state(module, trainer):
+        module.validation_step(lambda _: [collector.outputs.append(1) for collector in collectors])
+    assert [collector.outputs for collector in collectors] == [[]] * 4
+
+
+def test_steps_do_not_read_the_arrays_of_a_data_set(monkeypatch):
+    class ArrayDataset(torch.utils.data.Dataset):
+        pass
+
+    (dataset := ArrayDataset()).inputs, dataset.splits = np.zeros(4), {"test": [np.zeros(4)]}
+    monkeypatch.setattr("zlib.crc32", lambda _: pytest.fail("a step has read an array"))
+    run_evaluation(Module(dataset=dataset), lambda _: setattr(dataset, "inputs", None))
+    assert dataset.inputs.shape == (4,)
+
+
+def test_writer_that_a_step_opens_stays_open():
+    module = Module(writer=(writer := SimpleNamespace(file=None)))
+    run_evaluation(module, lambda _: setattr(writer, "file", writer.file or io.StringIO()))
+    assert writer.file is not None

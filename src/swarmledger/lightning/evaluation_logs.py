@@ -106,7 +106,7 @@ class EvaluationLogs:
 
         with (
             _isolate_metric_objects(module),
-            restore_validation_state(module),
+            restore_validation_state(module, self._epoch_loop.trainer),
             # `on_train_start` refuses `on_step=True`.
             use_batch_hook_name(module),
             # The Trainer does not refresh its metrics while the results are empty.

@@ -14,6 +14,8 @@ from types import CellType, CodeType, FunctionType
 from typing import Any, NamedTuple
 
 import torch
+from torch.utils._pytree import tree_leaves
+from torch.utils.data import ConcatDataset, DataLoader, Subset
 
 from swarmledger.torch.dtensors import get_class_names
 
@@ -25,7 +27,7 @@ _FRAMEWORK_PACKAGES = sys.stdlib_module_names - {"__main__"} | {
     "torch",
 }
 _METRIC_CLASS_NAMES = {"Metric", "MetricCollection"}
-_EXCLUDED_CLASS_NAMES = {"Dataset", "LightningDataModule", "Logger", "Tensor", "Trainer", "type"}
+_EXCLUDED_CLASS_NAMES = {"Logger", "SwarmCallback", "Tensor", "Trainer", "type"}
 _RESOURCE_TYPES = (
     io.IOBase,
     queue.Queue,
@@ -112,12 +114,45 @@ def find_data_objects(roots: Sequence[Any]) -> list[Any]:
     while pending_items and len(objects) < _MAX_OBJECT_COUNT:
         value, depth = pending_items.popleft()
         if _is_script_object(value):
-            if id(value) in objects or _has_resource(value, 0):
+            if id(value) in objects or any(position is None for _, position in describe_resources(value)):
                 continue
             objects[id(value)] = value
+            if describe_resources(value) or is_data_source(value):
+                # Its members may hold a position in the file, or are records.
+                continue
         if depth < _MAX_DEPTH:
             pending_items += ((item, depth + 1) for item in _list_members(value))
     return list(objects.values())
+
+
+def list_trainer_objects(trainer: Any) -> list[Any]:
+    """Return the Trainer's callbacks, its data module and the validation's data sets."""
+    if trainer is None:
+        return []
+    values = [*trainer.callbacks, getattr(trainer, "datamodule", None), *tree_leaves(trainer.val_dataloaders)]
+    for value in values:
+        if isinstance(value, DataLoader | Subset):
+            values.append(value.dataset)
+        elif isinstance(value, ConcatDataset):
+            values += value.datasets
+    return values
+
+
+def is_data_source(value: object) -> bool:
+    return not {"Dataset", "LightningDataModule"}.isdisjoint(get_class_names(value))
+
+
+def describe_resources(value: object, depth: int = 0) -> list[tuple[int, int | None]]:
+    """Return the ID of each resource that `value` refers to, with its position if it is a seekable file."""
+    if issubclass(type(value), _RESOURCE_TYPES) or "SummaryWriter" in get_class_names(value):
+        with suppress(OSError, ValueError):
+            if isinstance(value, io.IOBase) and value.seekable():
+                return [(id(value), value.tell())]
+        return [(id(value), None)]
+    if is_data_source(value):
+        depth = _MAX_DEPTH if depth else _MAX_DEPTH - 1
+    members = _list_members(value) if depth < _MAX_DEPTH else ()
+    return [resource for item in members for resource in describe_resources(item, depth + 1)]
 
 
 def find_namespaces(roots: Sequence[Any]) -> list[dict[Any, Any]]:
@@ -158,12 +193,6 @@ def _is_script_object(value: object) -> bool:
     if issubclass(type(value), torch.nn.Module):
         return not _METRIC_CLASS_NAMES.isdisjoint(get_class_names(value))
     return type(value).__dictoffset__ != 0 and _EXCLUDED_CLASS_NAMES.isdisjoint(get_class_names(value))
-
-
-def _has_resource(value: object, depth: int) -> bool:
-    if issubclass(type(value), _RESOURCE_TYPES) or "SummaryWriter" in get_class_names(value):
-        return True
-    return depth < _MAX_DEPTH and any(_has_resource(item, depth + 1) for item in _list_members(value))
 
 
 def _list_members(value: Any) -> list[Any]:

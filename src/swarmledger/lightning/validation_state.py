@@ -20,10 +20,14 @@ import torch
 from swarmledger.lightning.reachable_state import (
     NAMESPACE_TYPES,
     Variable,
+    describe_resources,
     find_data_objects,
     find_namespaces,
     find_variables,
+    is_data_source,
+    list_trainer_objects,
 )
+from swarmledger.lightning.thread_writes import ThreadWrites
 from swarmledger.torch.overrides import override_attribute
 from swarmledger.torch.state import are_identical, is_dense_tensor
 from swarmledger.torch.termination import wrap_signal_handlers
@@ -34,6 +38,8 @@ _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _CONTAINER_TYPES = (list, deque, set, dict)
 # Enough for a dictionary of lists per data loader.
 _MAX_DEPTH = 3
+# Of a data set's attributes, steps read only the identity and the length.
+_DATA_DEPTH = _MAX_DEPTH + 1
 _MAX_CHILD_COUNT = 1024
 # Each step reads them twice. A variable or object outside the module may hold a whole data set.
 _MAX_EXTERNAL_ITEM_COUNT = 4096
@@ -51,7 +57,7 @@ class _Snapshot:
     def __init__(self, value: Any, depth: int = 0) -> None:
         self.value = value
         self._content: Any = _list_content(value)
-        if _count_accumulator_elements(value):
+        if depth < _DATA_DEPTH and _count_accumulator_elements(value):
             self._content = value.copy() if isinstance(value, np.ndarray) else value.clone()
         self._children = [_Snapshot(item, depth + 1) for item in _list_children(value, depth)]
 
@@ -80,20 +86,28 @@ class _Snapshot:
 class _State:
     """The attributes that a step can reach, with their values at the construction."""
 
-    def __init__(self, module: torch.nn.Module) -> None:
+    def __init__(self, module: torch.nn.Module, trainer: Any) -> None:
         owners: list[Any] = list(module.modules())
         owners += find_namespaces(list(_get_attributes(owners).values()))
         module_owner_count = len(owners)
         owners += find_variables(module)
-        owners += find_data_objects(list(_get_attributes(owners).values()))
-        owners += find_namespaces(list(_get_attributes(owners[module_owner_count:]).values()))
+        owners += find_data_objects([*_get_attributes(owners).values(), *list_trainer_objects(trainer)])
+        external_owners = [owner for owner in owners[module_owner_count:] if not is_data_source(owner)]
+        owners += find_namespaces(list(_get_attributes(external_owners).values()))
         self._owners = list({id(owner): owner for owner in owners}.values())
+        self._resources = {
+            index: describe_resources(owner)
+            for index, owner in enumerate(self._owners)
+            if not isinstance(owner, torch.nn.Module | Variable | dict)
+        }
         self._namespace_ids = {id(owner) for owner in owners if type(owner) in NAMESPACE_TYPES}
         attributes = _get_attributes(self._owners)
         self._depths = {
             name: 0 if name[0] < module_owner_count else _count_omitted_levels(value)
             for name, value in attributes.items()
         }
+        data_indexes = {index for index in self._resources if is_data_source(self._owners[index])}
+        self._depths |= {name: _DATA_DEPTH for name in attributes if name[0] in data_indexes}
         self._values, self._buffers = attributes, _get_buffers(self._owners)
         self._snapshots = {
             name: _Snapshot(value, self._depths[name])
@@ -111,7 +125,18 @@ class _State:
             versions = self._describe_versions(changed_names)
             changed_names.update(key for key in old_versions | versions if old_versions.get(key) != versions.get(key))
 
-    def restore_attribute(self, key: _AttributeName) -> None:
+    def list_data_classes(self) -> set[type]:
+        return {type(self._owners[index]) for index in self._resources}
+
+    def restore_attributes(self, keys: set[_AttributeName], kept_assignments: set[tuple[int, str]]) -> None:
+        """An object that has opened or written a file stays as it is, and so does each of `kept_assignments`."""
+        indexes = {index for index, _ in keys} & self._resources.keys()
+        writer_indexes = {item for item in indexes if describe_resources(self._owners[item]) != self._resources[item]}
+        for index, name in keys:
+            if index not in writer_indexes and (id(self._owners[index]), name) not in kept_assignments:
+                self._restore_attribute((index, name))
+
+    def _restore_attribute(self, key: _AttributeName) -> None:
         owner, name = self._owners[key[0]], key[1]
         if key in self._snapshots:
             self._snapshots[key].restore_content()
@@ -138,13 +163,13 @@ class _State:
 
 
 @contextmanager
-def restore_validation_state(module: Any) -> Iterator[None]:
+def restore_validation_state(module: Any, trainer: Any = None) -> Iterator[None]:
     """Restore each attribute that the block's calls of `validation_step` change, so that a cache still fits its key.
 
     Other attributes keep what the block writes, such as a history of scores, and so do those that a signal handler
-    changes during a step. The guard covers the `state_dict`.
+    or another thread changes during a step. The guard covers the `state_dict`.
     """
-    validation_step, state = module.validation_step, _State(module)
+    validation_step, state, writes = module.validation_step, _State(module, trainer), ThreadWrites()
     changed_names: set[_AttributeName] = set()
     signaled_names: set[_AttributeName] = set()
 
@@ -154,16 +179,22 @@ def restore_validation_state(module: Any) -> Iterator[None]:
             # A copy of the module has copied this method.
             return type(instance).validation_step(instance, *arguments, **options)
         # A deferred handler could not end the step, as a timeout's does.
-        with wrap_signal_handlers(lambda: state.record_changes(signaled_names)), state.record_changes(changed_names):
+        with (
+            writes.watch_step(),
+            wrap_signal_handlers(lambda: state.record_changes(signaled_names)),
+            state.record_changes(changed_names),
+        ):
             return validation_step(*arguments, **options)
 
     try:
         # Another class would make `torch.compile` recompile the module.
-        with override_attribute(module, "validation_step", MethodType(watch_step, module)):
+        with (
+            override_attribute(module, "validation_step", MethodType(watch_step, module)),
+            writes.watch_classes(state.list_data_classes() | {type(module)}),
+        ):
             yield
     finally:
-        for name in changed_names - signaled_names:
-            state.restore_attribute(name)
+        state.restore_attributes(changed_names - signaled_names, writes.assignments)
 
 
 def _write_attribute(owner: Any, name: Any, value: Any) -> None:
@@ -223,7 +254,7 @@ def _describe_version(value: Any, depth: int = 0) -> object:
     """Return a value that differs after an assignment, an append or an addition in place."""
     if isinstance(value, (*_CONTAINER_TYPES, tuple)):
         return id(value), len(value), [_describe_version(item, depth + 1) for item in _list_children(value, depth)]
-    if _count_accumulator_elements(value):
+    if depth < _DATA_DEPTH and _count_accumulator_elements(value):
         if isinstance(value, np.ndarray):
             return id(value), zlib.crc32(value.tobytes())
         return id(value), value.shape, repr(value.sum().item()) if value.is_inference() else value._version

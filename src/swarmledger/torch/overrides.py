@@ -60,6 +60,20 @@ def override_attribute(target: object, name: str, value: object) -> Iterator[Non
         vars(target).update(own_values)
 
 
+@contextmanager
+def override_class_attribute(target: type, name: str, value: object) -> Iterator[None]:
+    """Set an attribute of a class for a `with` block, without its metaclass. A built-in class raises TypeError."""
+    own_values = [vars(target)[name]] if name in vars(target) else []
+    type.__setattr__(target, name, value)
+    try:
+        yield
+    finally:
+        if own_values:
+            type.__setattr__(target, name, own_values[0])
+        else:
+            type.__delattr__(target, name)
+
+
 def wrap_method(
     target: object, name: str, create_scope: Callable[[], AbstractContextManager[object]]
 ) -> AbstractContextManager[None]:
