@@ -14,7 +14,9 @@
 
 **Open.** Without a writable state directory, or if the copy would leave less than 1 GiB and three times its size free, the parameters still have only a hash, and the callback warns. Refusing would stop every LoRA trainer on such a machine. A copy in memory, if it can be allocated, was tried: it passed `test_committed_state_has_a_large_frozen_parameter_that_was_just_overwritten`, but a trainer with a backbone of 1 GiB and 2 GiB left under its limit then failed to allocate 1.25 GiB. The training's peak is unknown when the copy is made. Pages that the kernel may reclaim (`MADV_FREE`) were not tried.
 
-**Open.** A model acting as tester of the clients showed that a validation's reset of a buffer is lost in the elements that the training has changed. A block that turns -1 into -2 may have assigned or subtracted, and the training's value must be dropped in one case and kept in the other. Both rules were tried, and each failed a tester's script. Leaving such a buffer out of the committed state would score the committed model with later values. The callback warns if the block changed such an element. A later fix keeps a block's change of a whole tensor to zeros, or of several floats to ones, because an accumulation rarely gives those values. That covers `zero_` and `reset_running_stats`. A reset to the committed value changes no byte, and is still lost; a version counter cannot tell it from a `clamp_` in a forward pass.
+**Open.** A model acting as tester of the clients showed that a validation's reset of a buffer is lost in the elements that the training has changed. A block that turns -1 into -2 may have assigned or subtracted, and the training's value must be dropped in one case and kept in the other. Both rules were tried, and each failed a tester's script. Leaving such a buffer out of the committed state would score the committed model with later values. The callback warns if the block changed such an element. A later fix keeps a block's change of a whole tensor to zeros, or of several floats to ones, because an accumulation rarely gives those values. That covers `zero_` and `reset_running_stats`. A reset to the committed value changes no byte, and a version counter cannot tell it from a `clamp_` in a forward pass.
+
+**Resets in place.** While a block holds local tensors that the round has trained, `Tensor.zero_` and `Tensor.fill_` record which of them they overwrite (`torch/tensor_resets.py`). Those keep the block's values, unless it has restored a backup. A `TorchFunctionMode` was rejected without a trial, because it runs for every operation and disables the fast path of attention. No fix is possible for an assignment or a `copy_` of the committed values, which is also how a script restores a backup. Test: `test_only_a_reset_replaces_the_training_of_a_local_buffer`.
 
 **Extra state.** The same tester showed that a restart reset what a layer keeps in `get_extra_state`. Changed values are now in the file's metadata, which costs their serialization at each write.
 

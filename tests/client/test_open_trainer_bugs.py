@@ -55,7 +55,7 @@ def test_revert_resets_an_average_without_on_revert(peer):
     assert average == model.bias
 
 
-@pytest.mark.parametrize("step_count", [3, pytest.param(1, marks=mark_open_bug("the committed value is 0 already"))])
+@pytest.mark.parametrize("step_count", [3, 1])
 def test_validation_resets_a_local_buffer_that_the_round_has_trained(peer, step_count):
     model, _, callback, train_step = start_trainer(peer, sync_frequency=2)
     for _ in range(step_count):
@@ -65,6 +65,58 @@ def test_validation_resets_a_local_buffer_that_the_round_has_trained(peer, step_
     count = model.count.item()
     callback.close()
     assert count == 0
+
+
+def restore_backup(model):
+    backup = model.count.clone()
+    model.count.zero_()
+    model.count.copy_(backup)
+
+
+@pytest.mark.parametrize(
+    ("step_count", "change_count", "expected_count"),
+    [
+        (1, lambda model: model.count.data.zero_(), 0),
+        (1, lambda model: torch.nn.init.zeros_(model.count), 0),
+        (3, lambda model: model.count.zero_().add_(7), 7),
+        (3, lambda model: model.count.fill_(model.count.item() + 5), 3),
+        (1, lambda model: model.count.clamp_(min=0), 1),
+        (1, lambda model: model.count.add_(0), 1),
+        (1, restore_backup, 1),
+        (3, restore_backup, 3),
+        (1, lambda model: setattr(model, "count", (model.count.clone(), model.count.zero_())[0]), 1),
+        pytest.param(
+            1,
+            lambda model: setattr(model, "count", torch.zeros(())),
+            0,
+            marks=mark_open_bug("the assignment of the committed values equals that of a backup"),
+        ),
+    ],
+)
+def test_only_a_reset_replaces_the_training_of_a_local_buffer(peer, step_count, change_count, expected_count):
+    model, _, callback, train_step = start_trainer(peer, sync_frequency=2)
+    for _ in range(step_count):
+        train_step()
+    with callback.use_committed_model():
+        change_count(model)
+    count = model.count.item()
+    callback.close()
+    assert count == expected_count
+    assert "zero_" not in vars(torch.Tensor)
+
+
+@pytest.mark.slow
+def test_compiled_function_may_fill_a_tensor_in_a_validation(peer):
+    model, _, callback, train_step = start_trainer(peer, sync_frequency=2)
+    function = torch.compile(
+        lambda inputs: (inputs + 1).fill_(2) + inputs.clone().zero_(), backend="aot_eager", fullgraph=True
+    )
+    train_step()
+    with callback.use_committed_model():
+        outputs = function(torch.ones(2))
+    count = model.count.item()
+    callback.close()
+    assert (outputs.tolist(), count) == ([2, 2], 1)
 
 
 def test_validation_resets_all_statistics_of_a_local_normalization(start_fake_peer, serialize_model):

@@ -473,16 +473,24 @@ def test_trainer_waits_for_disk_space(peer, monkeypatch, error_number):
     assert len(list(peer.site_directory.glob("local-tensor-history/*/*-*"))) == (0 if is_permanent else 3)
 
 
-def reset_trained_buffer(model, callback):
+def change_trained_buffer(model, callback):
+    model.head.prototypes += 1
+    with callback.use_committed_model():
+        model.head.prototypes -= 1
+
+
+def test_block_that_fills_a_trained_buffer_resets_it(start_trainer):
+    callback = start_trainer(model := create_model())
     model.head.prototypes += 1
     with callback.use_committed_model():
         model.head.prototypes.fill_(-1)
+    assert model.head.prototypes.eq(-1).all()
 
 
 def test_discarded_write_of_a_block_is_reported_once(start_trainer, caplog):
     callback = start_trainer(model := create_model())
     for _ in range(2):
-        reset_trained_buffer(model, callback)
+        change_trained_buffer(model, callback)
         model.head.prototypes += 1
     assert caplog.text.count("the training's values continue") == 1
 

@@ -35,6 +35,7 @@ from swarmledger.torch.state import (
 )
 from swarmledger.torch.streams import ModelReceiver, copy_tensors, offer_tensors
 from swarmledger.torch.tensor_access import ModuleTensors
+from swarmledger.torch.tensor_resets import ResetWatcher
 from swarmledger.torch.termination import defer_signals
 
 logger = logging.getLogger("swarmledger.torch")
@@ -170,9 +171,15 @@ class Replica:
             other_local_state = copy_to_cpu({name: state[name] for name in other_names})
             changed_names = set() if self._is_holding else self.local_state.list_changed_names()
             load_tensors(self._module, committed_state)
+            state = get_state(self._module) if changed_names else {}
+            resets = ResetWatcher({name: state[name] for name in changed_names & committed_state.keys()})
         replaced_names: set[str] = set()
         try:
-            with self.hold_committed_state(), self.preserve_shared_tensors(block_name, True) as replaced_names:
+            with (
+                self.hold_committed_state(),
+                self.preserve_shared_tensors(block_name, True) as replaced_names,
+                resets.watch_tensors(),
+            ):
                 yield
         finally:
             with use_mode(self._module, is_training=True):
@@ -183,6 +190,9 @@ class Replica:
                     load_tensors(self._module, other_local_state, allow_resize=True)
                 elif not self._is_holding:
                     changes = self.local_state.adopt_changes(changed_names - committed_state.keys())
+                    reset_names = resets.list_final_resets(partial(get_state, self._module))
+                    trained_state |= {name: committed_state[name] for name in reset_names}
+                    changed_names -= resets.reset_names
                     for name in changes.keys() & trained_state.keys():
                         value, trained_value = changes[name], trained_state[name]
                         # The block's values stay, except in the elements that this round's training has changed.
