@@ -8,7 +8,7 @@
 
 **Fix.** Each part gets the Fletcher-4 checksum of `merge/checksums.py` when it arrives, and each piece of a chunk when the block is split. The parts are compared after the split and the SHA-256, and the pieces after the encoding. This deletes the XOR and its C kernel.
 
-**Open.** Bytes that change in the HTTP server's buffer, before the peer's code has them, still pass. Only a digest from the trainer can show that. The Python client's shared memory has one for each block.
+**Before the peer's code has the bytes.** Only a digest from the trainer can show such a change. The Python client's shared memory has one for each block. Its HTTP uploads now state the body's SHA-256, which the peer computes anyway, and all uploads state a CRC-32 of their parameters. The peer refuses a mismatch as `upload_interrupted`, and the client repeats the request. An HTTP upload therefore reads and hashes the weights once more before it starts. A trailer would avoid that, but needs a chunked body, which a proxy may buffer. Peers and clients of 0.5.0 ignore or omit both headers. Test: `test_bit_that_flips_before_the_peer_reads_an_upload_is_not_merged`.
 
 **Cost.** The block checksums rose from 1.9 to 3.8% of a peer's remaining CPU time (`python -m experiments.check_cost --peers 4 --rounds 4 --parameters 50000000 --compression int8`, one run each on a loaded machine). The pipeline alone took 0.36 to 0.76 s for 512 MiB, against 0.36 to 0.71 s.
 

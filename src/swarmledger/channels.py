@@ -18,8 +18,10 @@ import select
 import socket
 import struct
 import sys
-from collections.abc import Iterator
+import zlib
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from urllib.parse import urlencode
 
 IS_SUPPORTED = sys.platform == "linux"
 SOCKET_DIRECTORY_NAME = "handover"
@@ -28,12 +30,19 @@ OPEN_PATH = "/v1/trainer/channels/3"
 CHANNEL_HEADER = "X-Channel"
 UPDATE_LENGTH_HEADER = "X-Update-Length"
 HEADER_DIGEST_HEADER = "X-Header-Digest"
+UPDATE_HASH_HEADER = "X-Update-Hash"
+QUERY_CHECKSUM_HEADER = "X-Query-Checksum"
 SLOT_COUNT = 2
 BLOCK_MESSAGE = struct.Struct("=QI32s")
 """A block's offset in the update, its length and its checksum (`merge/checksums.py`)."""
 ACKNOWLEDGEMENT = b"a"
 DESCRIPTOR_MESSAGE = b"d"
 CONNECT_TIMEOUT_SECONDS = 10.0
+
+
+def compute_query_checksum(parameters: Iterable[tuple[str, object]]) -> str:
+    """It does not depend on the order of an update's parameters, or on how a proxy escapes them."""
+    return f"{zlib.crc32(urlencode(sorted(parameters), errors='replace').encode()):08x}"
 
 
 def create_socket() -> socket.socket:

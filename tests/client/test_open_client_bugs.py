@@ -1,12 +1,16 @@
 """Known issues of the client's requests. Each test states the right behavior."""
 
 import contextlib
+import random
+from urllib.parse import urlencode
 
 import numpy as np
 import pytest
 import safetensors.numpy
+import yarl
 
 from swarmledger import Client
+from swarmledger.channels import compute_query_checksum
 from swarmledger.client import http
 from swarmledger.errors import SwarmLedgerError
 
@@ -23,7 +27,6 @@ def test_get_model_does_not_repeat_its_request_for_a_deleted_model(peer, monkeyp
         Client(peer.site_directory).get_model()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an HTTP upload has no checksum of the trainer")
 @pytest.mark.parametrize("field", ["weight", "sample_count"])
 def test_bit_that_flips_before_the_peer_reads_an_upload_is_not_merged(create_cluster, monkeypatch, field):
     cluster = create_cluster(1, weights={"weight": np.zeros(4, "f4")}, close_early=True, round_interval_seconds=600)
@@ -45,3 +48,13 @@ def test_bit_that_flips_before_the_peer_reads_an_upload_is_not_merged(create_clu
         next(tasks).submit(weights, 100)
         merged_values = next(tasks).weights["weight"].tolist()
     assert (merged_values, cluster[0].get_entry(1)["updates"][0]["sample_count"]) == ([1] * 4, 100)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_query_checksum_survives_the_decoding_and_reordering_of_parameters(seed):
+    generator = random.Random(seed)
+    text = "".join(generator.choices('a+ %&=/"{}ä€\U0001f600', k=20))
+    query = {"sample_count": generator.randrange(2**40), "metrics": text.encode(), "preprocessing_fingerprint": text}
+    parameters = generator.sample(list(yarl.URL(f"/?{urlencode(query)}", encoded=True).query.items()), 3)
+    assert compute_query_checksum(parameters) == compute_query_checksum(query.items())
+    assert compute_query_checksum(parameters[1:]) != compute_query_checksum(query.items())

@@ -13,7 +13,14 @@ from swarmledger.api.handling import PEER, create_json_response, parse_query
 from swarmledger.api.handover import BODY_IDLE_TIMEOUT_SECONDS, CHANNELS
 from swarmledger.api.privacy import parse_declaration
 from swarmledger.api.shared_body import SharedBody
-from swarmledger.channels import CHANNEL_HEADER, HEADER_DIGEST_HEADER, UPDATE_LENGTH_HEADER
+from swarmledger.channels import (
+    CHANNEL_HEADER,
+    HEADER_DIGEST_HEADER,
+    QUERY_CHECKSUM_HEADER,
+    UPDATE_HASH_HEADER,
+    UPDATE_LENGTH_HEADER,
+    compute_query_checksum,
+)
 from swarmledger.errors import RequestError
 from swarmledger.ledger.entry import MAX_SAMPLE_COUNT
 from swarmledger.merge.manifest import hash_chunk
@@ -123,6 +130,7 @@ async def put_update(request: web.Request) -> web.Response:
 
 
 async def _submit_update(request: web.Request, content_length: int | None, body: AsyncIterator[Buffer]) -> web.Response:
+    _verify_query(request)
     query = parse_query(request, _UpdateQuery, "invalid_update")
     update = UpdateRequest(
         round=query.round,
@@ -136,6 +144,7 @@ async def _submit_update(request: web.Request, content_length: int | None, body:
         evaluation_sample_count=query.evaluation_sample_count,
         content_length=content_length,
         privacy=None if query.privacy is None else parse_declaration(query.privacy),
+        update_hash=_parse_update_hash(request),
     )
     update_hash = await submit_update(request.app[PEER], update, body)
     return create_json_response({"update_hash": update_hash.hex()}, 202)
@@ -143,6 +152,20 @@ async def _submit_update(request: web.Request, content_length: int | None, body:
 
 async def get_update(request: web.Request) -> web.Response:
     return create_json_response(await get_update_outcome(request.app[PEER], parse_query(request, _RoundQuery).round))
+
+
+def _verify_query(request: web.Request) -> None:
+    """A proxy may add parameters of its own."""
+    if (checksum := request.headers.get(QUERY_CHECKSUM_HEADER)) is not None:
+        parameters = [item for item in request.query.items() if item[0] in _UpdateQuery.__struct_fields__]
+        if checksum != compute_query_checksum(parameters):
+            raise RequestError("upload_interrupted", f"the parameters do not match the {QUERY_CHECKSUM_HEADER} header")
+
+
+def _parse_update_hash(request: web.Request) -> bytes | None:
+    if (text := request.headers.get(UPDATE_HASH_HEADER)) is not None and not re.fullmatch(r"[0-9a-fA-F]{64}", text):
+        raise RequestError("bad_request", f"the {UPDATE_HASH_HEADER} header must be 64 hexadecimal digits")
+    return None if text is None else bytes.fromhex(text)
 
 
 def _parse_metrics(name: str, text: str) -> dict[str, float]:

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from swarmledger.channels import UPDATE_LENGTH_HEADER
+from swarmledger.channels import QUERY_CHECKSUM_HEADER, UPDATE_HASH_HEADER, UPDATE_LENGTH_HEADER, compute_query_checksum
 from swarmledger.client.http import ApiConnection
 from swarmledger.client.model import TRANSFER_TIMEOUT_SECONDS, Model
 from swarmledger.code_hash import get_declared_code_hash
@@ -98,18 +98,22 @@ class Update:
 
     def upload(self, connection: ApiConnection, preprocessing_fingerprint: str | None = None) -> str:
         """Make one attempt, and return the update hash."""
-        path = f"/v1/rounds/{self.round}/update?{urlencode(self._query)}"
+        query = dict(self._query)
         if preprocessing_fingerprint is not None:
-            path += "&" + urlencode({"preprocessing_fingerprint": preprocessing_fingerprint})
+            query["preprocessing_fingerprint"] = preprocessing_fingerprint
         if code_hash := get_declared_code_hash():
-            path += "&" + urlencode({"code_hash": code_hash})
+            query["code_hash"] = code_hash
+        path = f"/v1/rounds/{self.round}/update?{urlencode(query)}"
+        headers = {QUERY_CHECKSUM_HEADER: compute_query_checksum(query.items())}
         file_size, parts = str(len(self._header) + self._layout.data_size), self._iterate_parts()
         with connection.use_channel() as channel:
             if channel is None:
-                headers = {"Content-Type": "application/octet-stream", "Content-Length": file_size}
+                headers |= {"Content-Type": "application/octet-stream", "Content-Length": file_size}
+                # A channel has a checksum for each block instead.
+                headers[UPDATE_HASH_HEADER] = self.compute_hash()
                 request = connection.open_response("PUT", path, headers, parts, TRANSFER_TIMEOUT_SECONDS)
             else:
-                headers = {**channel.headers, UPDATE_LENGTH_HEADER: file_size, "Content-Length": "0"}
+                headers |= {**channel.headers, UPDATE_LENGTH_HEADER: file_size, "Content-Length": "0"}
                 timeout_seconds = min(TRANSFER_TIMEOUT_SECONDS, connection.max_timeout_seconds)
                 send_update = functools.partial(channel.send_update, parts, timeout_seconds)
                 request = connection.open_response("PUT", path, headers, (), TRANSFER_TIMEOUT_SECONDS, send_update)

@@ -63,6 +63,8 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
     weighted_request = _apply_weight_factor(peer, request)
     with own_update.open_submission(weighted_request.sample_count) as submission:
         header = await _read_update(peer, submission, weighted_request, body)
+        if request.update_hash not in (None, header.update_hash):
+            raise RequestError("upload_interrupted", "the body does not have the SHA-256 that the trainer has stated")
         header = msgspec.structs.replace(
             header,
             earlier_sums=await _find_earlier_sums(peer, header, submission),

@@ -61,6 +61,7 @@ class UpdateRequest:
     preprocessing_fingerprint: str | None = None
     code_hash: str | None = None
     privacy: PrivacyDeclaration | None = None
+    update_hash: bytes | None = None
 
 
 class ChunkFigures(NamedTuple):
