@@ -122,3 +122,16 @@ def test_backup_with_a_broken_link_to_local_tensors_fails(create_cluster, tmp_pa
         assert f"{path} is a link to {tmp_path / 'absent'}, which does not exist" in get_error("verify", backup_path)
         path.unlink()
     run_command("verify", backup_path)
+
+
+def test_link_outside_the_site_fails_no_backup(create_cluster, tmp_path):
+    site = create_cluster(1)[0]
+    site.wait_for_state("ready")
+    site.stop()
+    (site.path / "agent.toml").write_text('work_directory = "../work"\n')
+    (state_path := tmp_path / "other-disk" / "study" / "state").mkdir(parents=True)
+    (state_path / "local-tensors-study-key.safetensors").write_bytes(b"head")
+    site.path.with_name("work").symlink_to(tmp_path / "other-disk")
+    run_command("verify", backup_path := shutil.copytree(site.path, site.path.with_name("backup")))
+    shutil.rmtree(tmp_path / "other-disk")
+    run_command("verify", backup_path)

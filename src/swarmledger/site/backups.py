@@ -77,7 +77,7 @@ def _find_shared_paths(site: Site, work_path: Path) -> list[str]:
         return []
     paths = [path for pattern in _SITE_PATTERNS for path in sorted(site.path.glob(pattern))]
     agent_paths = {item for path in work_path.glob("*/state/local-tensor*") for item in (path, *path.parents)}
-    paths += sorted(path for path in agent_paths if site.path in path.parents)
+    paths += sorted(path for path in agent_paths if _is_inside_site(site, path))
     if os.path.realpath(original_path) == os.path.realpath(site.path):
         # Any other link to the original may be a backup that has copied only a link.
         paths = [site.path]
@@ -101,8 +101,12 @@ def _find_broken_links(site: Site, work_path: Path) -> list[str]:
         f"{path} is a link to {os.path.realpath(path)}, which does not exist and may have held local tensors; repeat "
         "the backup with a tool that follows links, such as `cp -aL`, or mount that path"
         for path in sorted(paths)
-        if site.path in path.parents and os.path.islink(path) and not os.path.exists(path)
+        if _is_inside_site(site, path) and os.path.islink(path) and not os.path.exists(path)
     ]
+
+
+def _is_inside_site(site: Site, path: Path) -> bool:
+    return site.path in path.parents and os.pardir not in path.relative_to(site.path).parts
 
 
 def _resolve_parent(path: Path) -> str:
