@@ -18,10 +18,9 @@ def spend_budget(peer):
 
 
 def test_operator_cannot_approve_a_second_account_for_an_outdated_key(create_consortium, old_command):  # noqa: F811
-    consortium = create_consortium(3)
-    consortium[1].stop()
-    consortium[1].command = old_command
-    consortium.start(consortium[1:2])
+    consortium = create_consortium(3, start=False, command=old_command)
+    consortium[0].command = consortium[2].command = COMMAND
+    consortium.start()
     creation_id = consortium.propose_study("private", privacy={"epsilon": 3, "delta": 1e-5})
     consortium.approve_proposal(creation_id, consortium[1:])
     study = consortium.get_study("private")

@@ -10,6 +10,7 @@ from harness.polling import wait_until
 from harness.previous_release import PREVIOUS_SOFTWARE_VERSION, extract_previous_release
 from harness.processes import run_command, run_json_command
 from swarmledger import Client
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from tests.consortium.test_isolation import SHORT_IDLE_COMMAND, wait_for_suspension
 from tests.support.client_record import ClientRecord
 from tests.support.cluster import create_weights
@@ -175,3 +176,37 @@ def test_consortium_upgrades_from_the_previous_release_under_load(create_consort
         assert site.stop() == 0
     arguments = [(site.path, command) for site in (sites[0], down_site) for command in (old_command, NEW_COMMAND)]
     map_in_parallel(lambda item: run_command("verify", item[0], command=item[1]), arguments)
+
+
+def test_training_studies_get_the_newest_format_while_an_outdated_site_is_down(create_consortium, old_command):
+    consortium = create_consortium(4, command=old_command)
+    *sites, down_site = consortium.peers
+    running = create_study(consortium, "running", consortium.peers)
+    secure = create_study(consortium, "secure", consortium.peers, secure_aggregation=True, round_interval_seconds=2)
+    records = {study: ClientRecord(study) for study in (running, secure)}
+    for study, record in records.items():
+        study.start_trainers()
+        study.wait_for_round(2)
+        record.submit_scores(study.peers, 1, "before")
+    for site in sites:
+        restart_site(site, NEW_COMMAND, records)
+    down_site.kill()
+    for cluster in (*records, consortium):
+        for peer in cluster[:3]:
+            run_command("study", "upgrade", peer.path, "--exclude-outdated")
+        for peer in cluster[:3]:
+            wait_until(lambda peer=peer: peer.get_status()["format_version"] == LEDGER_FORMAT_VERSION, "the upgrade")
+    for study, record in records.items():
+        record.submit_scores(study[:3], 1, "after")
+        record.submit_statistic(study[:3], "after")
+
+    assert "upgrade_required" in run_command("run", down_site.path, command=old_command, check=False).stderr
+    restart_site(down_site, NEW_COMMAND, records)
+    for study, record in records.items():
+        study.stop_trainers()
+        record.check_record()
+        merges = [entry["format_version"] for entry in study.assert_agreement() if entry["updates"]]
+        assert merges == sorted(merges) and set(merges) == {LEDGER_FORMAT_VERSION - 1, LEDGER_FORMAT_VERSION}
+    for site in consortium.peers:
+        assert site.stop() == 0
+    map_in_parallel(lambda site: run_command("verify", site.path), [sites[0], down_site])
