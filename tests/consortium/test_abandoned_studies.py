@@ -68,6 +68,26 @@ def test_audit_of_an_abandoned_study_prescribes_no_change_of_its_ledger(create_c
     assert [step["command"].split()[1:3] for step in result["deletion_steps"]] == [["study", "delete"]]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an abandoned study's accounts are not final")
+def test_abandoned_private_study_has_a_successor(create_consortium):
+    pytest.importorskip("dp_accounting")
+    consortium, settings = create_consortium(3), {"start_paused": True, "privacy": {"epsilon": 1.0, "delta": 1e-5}}
+    member, lost_site, other_site = consortium
+    study = consortium.create_study("tumor", [member, lost_site], **settings)
+    study.wait_for_all_voters()
+    lost_site.kill()
+    for peer in (member, other_site):
+        run_command("member", "remove", peer.path, lost_site.name)
+    wait_until(lambda: "each remaining site runs" in str(member.get_status()["warnings"]), "the advice")
+    run_command("study", "finish", study[0].path)
+    wait_until((study[0].path / "abandoned").exists, "the abandonment")
+    options = "--continue-from", study[0].path, "--round", 0, "--members", member.name, "--allow-setting-changes"
+    result = run_command(*consortium.list_creation_arguments("successor", *options, **settings), check=False)
+    if result.returncode:
+        assert "finish" in result.stderr, result.stderr
+        pytest.fail(result.stderr)
+
+
 def test_site_passes_verify_without_the_directory_of_a_study_that_it_has_left(create_consortium):
     consortium = create_consortium(3)
     study, leaver = consortium.create_study("tumor", start_paused=True), consortium[2]

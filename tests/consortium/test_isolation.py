@@ -97,25 +97,35 @@ def test_site_recovers_all_studies_as_new_voters(create_consortium, loss):
     assert "study old: " in run_command("verify", backup_path, check=False).stderr
 
 
-def test_founder_that_lost_its_disk_after_its_consent_does_not_vote_as_that_disk(create_consortium):
+@pytest.mark.parametrize("is_consent_renewed", [False, True])
+def test_founder_that_lost_its_disk_after_its_consent_does_not_vote_as_that_disk(create_consortium, is_consent_renewed):
     consortium = create_consortium(3)
     proposal_id = consortium.propose_study("study", min_updates=3)
     consortium.approve_proposal(proposal_id, consortium[1:2])
-    with SiteReader(Site(consortium[1].path)) as reader:
-        (lost_incarnation,) = reader.studies[0].find_consent(bytes.fromhex(consortium[1].record["key"])).incarnations
+
+    def read_proposal(peer):
+        with SiteReader(Site(peer.path)) as reader:
+            return reader.studies[0]
+
+    key = bytes.fromhex(consortium[1].record["key"])
+    lost_consent = read_proposal(consortium[1]).find_consent(key)
     consortium[1].wipe()
     shutil.rmtree(consortium[1].path / "studies")
-    consortium.start(consortium[1:2])
+    if is_consent_renewed:
+        consortium.start(consortium[1:2])
+        wait_until(lambda: read_proposal(consortium[0]).find_consent(key) not in (None, lost_consent), "the renewal")
+    else:
+        consortium.approve_proposal(proposal_id, consortium[2:])
+        wait_until(lambda: read_proposal(consortium[0]).founder_count, "the founding")
+        consortium.start(consortium[1:2])
     consortium.approve_proposal(proposal_id, consortium[1:])
     study = consortium.get_study("study")
     study.start_trainers()
     study.wait_for_round(2)
     recorded_names = [name for entry in study.assert_agreement() for name in entry["new_incarnations"]]
+    assert recorded_names == ([] if is_consent_renewed else [study[1].name])
     with SiteReader(Site(study[1].path)) as reader:
-        # If the site renews its consent before the founding, the genesis has the new disk already.
-        has_lost_disk = any(item.incarnation == lost_incarnation for item in reader.genesis.founders)
-        assert recorded_names == [study[1].name] * has_lost_disk
-        assert reader.history.state.members.find_by_name(study[1].name).incarnation != lost_incarnation
+        assert (reader.history.state.members.get_member(key).incarnation,) != lost_consent.incarnations
 
 
 def test_study_that_does_not_fit_is_refused_and_one_that_outgrows_its_quota_stops_alone(create_consortium):

@@ -170,3 +170,45 @@ def test_study_commits_after_its_approvers_lost_their_directories_before_the_fou
         assert not any(entry.incarnation_claims for entry in scenario.ledgers.by_name[NAME].checker.entries.values())
 
     run_script(run_steps)
+
+
+def test_removed_members_and_lost_directories_add_up_to_a_lost_majority(run_script):
+    async def run_steps(scenario):
+        *members, leaver = sites = list(scenario.operators.members)
+        plan = await start_study(scenario, sites, min_updates=2)
+        leaver.stop_process(loses_power=False)
+        restart_without_study(scenario, members[2])
+        scenario.operators.members = members
+        await asyncio.sleep(30)
+        assert (await request_finish(members[0])).code == "no_quorum"
+        await remove_offline_site(scenario, leaver, 3)
+        await wait_for_quorum_loss(scenario, members)
+        for machine in members:
+            assert await request_finish(machine) is None
+        assert get_record(plan, members[2]).is_abandoned
+
+    run_script(run_steps)
+
+
+def test_joiner_whose_ledger_shows_no_lost_majority_can_approve_the_abandonment(run_script):
+    async def run_steps(scenario):
+        operators, joiner = scenario.operators, scenario.spares[0]
+        sites = list(operators.members)
+        plan = await start_study(scenario, sites[:3], min_updates=2)
+        await approve_study(scenario, plan, sites[3:])
+        scenario._start_site(joiner)
+        await operators.change_members(None, joiner)
+        await scenario._wait_until(lambda: len(get_state(scenario).members) == 4, "the admission")
+        await asyncio.sleep(10)
+        for machine in sites[2:]:
+            machine.stop_process(loses_power=False)
+        operators.members = [*sites[:2], joiner]
+        for count, machine in enumerate(sites[2:]):
+            await remove_offline_site(scenario, machine, 4 - count)
+        await approve_study(scenario, plan, [joiner])
+        await asyncio.sleep(30)
+        for machine in operators.members:
+            assert await request_finish(machine) is None
+        assert get_record(plan, joiner).is_abandoned
+
+    run_script(run_steps)

@@ -8,6 +8,7 @@ request becomes an ordinary approval of the finish.
 from collections.abc import Callable
 from typing import Any
 
+from swarmledger.consensus.acceptor import is_trusted_voter
 from swarmledger.consortium.consent import submit_operation
 from swarmledger.consortium.membership import MembershipPlan
 from swarmledger.errors import RequestError
@@ -48,7 +49,10 @@ class EndingReporter:
 
     async def request_abandonment(self) -> dict[str, Any] | None:
         """Return None if the study itself must decide on its finish."""
-        if not self._has_lost_majority() or (study := self._find_open_study()) is None:
+        if (study := self._find_open_study()) is None:
+            return None
+        # The ledger of a joiner or of a new disk may lack the members whose loss another participant has seen.
+        if not (self._has_lost_majority() or (study.abandonment_keys and self._is_stalled())):
             return None
         if not self._root.history.state.rules.records_study_endings:
             raise RequestError("no_quorum", f"the study has no majority; {self._describe_remedy()}")
@@ -85,13 +89,20 @@ class EndingReporter:
         study, key = found[0].studies[found[1]], self._root.key
         return study if found[0].find_consent(key) and not study.final_keys and key not in study.excluded_keys else None
 
+    def _is_stalled(self) -> bool:
+        return not self._peer.replica.quorum.has_quorum and get_peer_state(self._peer) in ("no_quorum", "learner")
+
     def _has_lost_majority(self) -> bool:
         """Return whether the return of the consortium's offline members would give the study no quorum."""
-        peer, members = self._peer, self._peer.history.state.members
-        if peer.replica.quorum.has_quorum or get_peer_state(peer) not in ("no_quorum", "learner"):
+        peer, state = self._peer, self._peer.history.state
+        if not self._is_stalled():
             return False
-        remaining_count = sum(not peer.consortium.has_removed(key) for key in members.keys)
-        return remaining_count < members.majority or peer.replica.quorum.has_lost_majority
+        keys = {key for key in state.members.keys if not peer.consortium.has_removed(key)}
+        if len(keys) < len(state.members):
+            # A disk that has lost its state votes only in a ballot of all members, including the removed ones.
+            voters = ((key, item.status.voter) for key, item in peer.replica.detector.online.items())
+            keys -= {key for key, voter in voters if voter.has_lost_state and not is_trusted_voter(state, key, voter)}
+        return len(keys) < state.members.majority or peer.replica.quorum.has_lost_majority
 
     def _plan_exclusions(self) -> RecordExclusions | None:
         """Return the command by which this site's ledger would change the consortium's record."""
