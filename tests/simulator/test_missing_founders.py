@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.governance import AddMember
 from tests.simulator import test_consortium_members
-from tests.simulator.test_consortium_members import NAME
-from tests.simulator.test_open_consortium_bugs import approve_study, propose_study
+from tests.simulator.test_consortium_members import NAME, get_state
+from tests.simulator.test_open_consortium_bugs import approve_study, propose_study, start_consortium
 
 pytestmark = pytest.mark.slow
 
@@ -27,9 +27,19 @@ def delay_trainer(machine, names, event):
     machine.hooks = machine.hooks._replace(run_trainer=run_delayed_trainer)
 
 
+async def add_members(scenario, count):
+    """Return the consortium's members, after `count` spare machines have joined it."""
+    operators = scenario.operators
+    await start_consortium(scenario)
+    for machine in scenario.spares[:count]:
+        scenario._start_site(machine)
+        await operators.change_members(None, machine)
+    return list(operators.members)
+
+
 async def start_sweep(scenario):
     sites = list(scenario.operators.members)
-    plan = await propose_study(scenario, sites, NAMES, secure_aggregation=True, min_first_updates=4)
+    plan = await propose_study(scenario, sites, NAMES, secure_aggregation=True, min_first_updates=len(sites))
     await approve_study(scenario, plan, sites[1:])
     await scenario._wait_until(lambda: scenario.ledgers.by_name.keys() >= set(NAMES), "the founding")
     return plan
@@ -85,5 +95,47 @@ def test_founder_that_returns_joins_no_fold_before_its_first_merge(run_script):
         event.set()
         await scenario._wait_until(lambda: leaver.member.key in second.state.members, "the admission")
         assert list_first_sum_sizes(scenario) == [3, 3]
+
+    run_script(run_steps)
+
+
+def test_fold_admits_the_new_key_of_a_site_whose_update_another_fold_has_summed(run_script):
+    async def run_steps(scenario):
+        operators, joiner = scenario.operators, scenario.spares[1]
+        old_site, leaver = operators.members[-1], scenario.spares[0]
+        delay_trainer(leaver, NAMES, asyncio.Event())
+        delay_trainer(old_site, NAMES[1:], asyncio.Event())
+        await add_members(scenario, 1)
+        await start_sweep(scenario)
+        await operators.change_members(leaver, None)
+        await scenario._wait_until(lambda: list_first_sum_sizes(scenario) == [4, 0], "the first fold's merge")
+        joiner.member = replace(joiner.member, name=old_site.member.name)
+        scenario._start_site(joiner)
+        await operators.change_members(old_site, joiner)
+        await asyncio.sleep(120)
+        assert list_first_sum_sizes(scenario) == [4, 4]
+
+    run_script(run_steps)
+
+
+def test_approval_of_a_lower_count_yields_to_the_next_one_after_another_departure(run_script, monkeypatch):
+    async def run_steps(scenario):
+        operators, leavers = scenario.operators, scenario.spares[:2]
+        for machine in leavers:
+            delay_trainer(machine, NAMES, asyncio.Event())
+        sites = await add_members(scenario, 2)
+        await start_sweep(scenario)
+        await asyncio.sleep(20)
+        with monkeypatch.context() as patch:
+            # Four of the six sites approve no lowering, like release 0.5.0.
+            for machine in sites[2:]:
+                for runner in machine.supervisor.runners.values():
+                    patch.setattr(runner._reconciler, "_update_founder_action", lambda _: asyncio.sleep(0))
+            for machine in leavers:
+                await operators.change_members(machine, None)
+                await asyncio.sleep(30)
+            assert get_state(scenario).settings.min_first_updates == 6
+        await asyncio.sleep(60)
+        assert list_first_sum_sizes(scenario) == [4, 4]
 
     run_script(run_steps)

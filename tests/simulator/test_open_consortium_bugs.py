@@ -33,13 +33,18 @@ pytestmark = pytest.mark.slow
 run_script = test_consortium_members.run_script
 
 
+async def start_consortium(scenario):
+    scenario.operators.trusting = []
+    for machine in scenario.operators.members:
+        if machine.supervisor is None:
+            scenario._start_site(machine)
+    await scenario._wait_for_recovery()
+
+
 async def propose_study(scenario, invited, names=(NAME,), **settings):
     """Start the consortium, and return the plan of studies that only the first site of `invited` has approved."""
     operators = scenario.operators
-    operators.trusting = []
-    for machine in operators.members:
-        scenario._start_site(machine)
-    await scenario._wait_for_recovery()
+    await start_consortium(scenario)
     plan = operators.plan_study()
     scenario.ledgers.initial_models |= dict.fromkeys(names, scenario.ledgers.initial_models[plan.names[0]])
     plan.names, plan.settings = list(names), {"round_interval_seconds": 4.0} | settings

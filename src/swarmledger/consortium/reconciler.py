@@ -25,6 +25,8 @@ from swarmledger.consortium.missing_founders import (
     FounderAction,
     RelatedStudy,
     create_lowering,
+    find_summed_site_ids,
+    is_outdated_lowering,
     lacks_founder,
     select_action,
 )
@@ -94,6 +96,8 @@ class MemberReconciler(ConsortiumView):
         self._read_related = read_related
         self._founder_action = FounderAction.WAIT
         """It applies while the study lacks a founder, and follows from the site's other ledgers too."""
+        self._summed_site_ids = frozenset[Key]()
+        """The sites that may join again whatever that action is."""
         self._founder_checked_at = -math.inf
         self._endings = EndingReporter(root, peer, find_study)
         self._removal_rounds = {member.key: 0 for member in list_removed_members(root.history, peer.history)}
@@ -319,12 +323,14 @@ class MemberReconciler(ConsortiumView):
 
     async def _update_founder_action(self, proposal: StudyProposal) -> None:
         root, history, action = self._root, self._peer.history, FounderAction.WAIT
+        get_site_id, site_ids = root.history.scoreboard.index.sites.get_site_id, frozenset[Key]()
         if lacks_founder(history) and root.history.is_complete:
             related = await self._read_related(history.genesis)
             plan = MembershipPlan(root.history, history, self._peer.pending, proposal)
             may_return = any(map(plan.is_admission_due, root.history.state.members.keys))
-            action = select_action(history, related, root.history.scoreboard.index.sites.get_site_id, may_return)
-        self._founder_action, self._founder_checked_at = action, root.now
+            action = select_action(history, related, get_site_id, may_return)
+            site_ids = find_summed_site_ids(history.state, related, get_site_id)
+        self._founder_action, self._summed_site_ids, self._founder_checked_at = action, site_ids, root.now
 
     async def _check_joiner_releases(self, proposal: StudyProposal) -> None:
         root, peer, outdated_names = self._root, self._peer, []
@@ -375,7 +381,10 @@ class MemberReconciler(ConsortiumView):
         plan = MembershipPlan(root.history, peer.history, pending, found[0])
         changes = plan.list_changes(found[1], root.replica.detector.online if is_member else (), self._upgraded_keys)
         if lacks_founder(peer.history) and self._founder_action is not FounderAction.ADMIT:
-            changes = [item for item in changes if not isinstance(item, AddMember)]
+            get_site_id, site_ids = root.history.scoreboard.index.sites.get_site_id, self._summed_site_ids
+            changes = [
+                item for item in changes if not isinstance(item, AddMember) or get_site_id(item.member.key) in site_ids
+            ]
         if is_member:
             return changes
         own_removals = [item for item in changes if isinstance(item, RemoveMember) and item.key == peer.key]
@@ -390,7 +399,8 @@ class MemberReconciler(ConsortiumView):
         changes += self._plan_upgrade()
         if self._founder_action is FounderAction.LOWER and lacks_founder(peer.history) and peer.key in state.members:
             lowering = create_lowering(state)
-            if not any(is_contradiction(state.settings, lowering, other) for other in own_changes):
+            requests = (change for change in own_changes if not is_outdated_lowering(state, change))
+            if not any(is_contradiction(state.settings, lowering, other) for other in requests):
                 changes.append(lowering)
         proposal_count = len(pending.proposals)
         for proposal in (pending.select_proposal(change) for change in changes if change not in own_changes):

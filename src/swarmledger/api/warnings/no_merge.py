@@ -22,8 +22,9 @@ def check_merges(view: PeerView) -> Iterator[Alert]:
         yield Alert(
             "min_updates",
             f"min_first_updates is {state.settings.min_first_updates}, but the study has {len(state.members)} members, "
-            "so no round can merge; a first sum from fewer sites could reveal an update beside that of another study, "
-            "so finish this study, and propose it again with another initial model",
+            "so no round can merge; a first sum from fewer sites could reveal an update beside that of another study. "
+            "A consortium admits the founder's new key or lowers the count by itself where that is safe; otherwise "
+            "finish this study, and propose it again with another initial model",
         )
     elif state.min_updates > len(state.members):
         yield Alert(
