@@ -1,6 +1,18 @@
-# Plan: ledger format 6
+# Ledger format 6: the plan and its outcome
 
-Nothing here is built. The plan comes from reading the code after the first fixes of 0.5.0's bugs, and no part of it has been measured or model-checked.
+The plan below came from reading the code, before any measurement or model check. Most items were then built differently, and more simply. `ledger/formats/rules.py` lists the rules that exist.
+
+| Item | Outcome |
+|---|---|
+| 1, and the upgrade of finished studies | Built without a new command: an entry after the finish applies the ordinary upgrade ([closing entries](closing-entries.md)). |
+| 2 | Built. The upgrade's own entry is exempt, instead of waiting for a merge ([the bug](bug-changes-use-up-rounds.md)). |
+| 3 | Only the approvals of a removal needed a rule ([the bug](bug-key-replacement-ends-removal-approvals.md)). The state has no site IDs, so the peers' checks of retractions and the recomputed scores stay. |
+| 4 | Built ([study endings](study-endings.md)). |
+| 5 | Fixed without a format ([the bug](bug-private-study-has-one-predecessor.md)). |
+| 6 | Only the comparison of study names needed the format ([the bug](bug-names-follow-the-interpreter.md)). |
+| 7 | See [the merges of format 6](format-6-merges.md). |
+| 8 | Commands have their format's rules. A decision has no hash of the state: no known bug needs it, each decision would hash up to 4 MiB, and the next entry's checkpoint hash shows a divergence. In a finished study, that may be never. |
+| 9 | Floats get [noise below their last bit](bug-float-total-reveals-a-small-value.md) instead of a `precision`. The keyed hash [was not built](bug-plain-ledgers-link-equal-updates.md). |
 
 **Problem.** Those fixes kept format 5, so they changed nothing that `apply_entry` and `apply_decision` compute. The bugs below remain because their cause is such a rule. Each new format costs every consortium a `study upgrade`, and costs the code a set of rules that it keeps for good. So there is one new format, with only what a known bug needs.
 
