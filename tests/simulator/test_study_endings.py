@@ -11,7 +11,7 @@ from swarmledger.ledger.governance import AddMember, RemoveMember, SetFormatVers
 from swarmledger.peer.approvals import propose_change
 from swarmledger.peer.view import get_peer_state
 from tests.simulator import test_consortium_members
-from tests.simulator.test_consortium_members import NAME, get_peer, get_state, run_at_site, start_study
+from tests.simulator.test_consortium_members import NAME, get_peer, get_state, request_removal, run_at_site, start_study
 from tests.simulator.test_open_consortium_bugs import approve_study, propose_study, restart_without_study
 
 pytestmark = pytest.mark.slow
@@ -210,5 +210,28 @@ def test_joiner_whose_ledger_shows_no_lost_majority_can_approve_the_abandonment(
         for machine in operators.members:
             assert await request_finish(machine) is None
         assert get_record(plan, joiner).is_abandoned
+
+    run_script(run_steps)
+
+
+def test_approvals_of_a_removal_outlast_a_departure_that_ends_within_the_round(run_script):
+    async def run_steps(scenario):
+        operators = scenario.operators
+        *approvers, _, leaver = sites = list(operators.members)
+        await start_study(scenario, sites, round_interval_seconds=60.0)
+        round_number = get_state(scenario).round
+        for machine in approvers:
+            assert await request_removal(machine, leaver) is None
+        await operators.change_members(leaver, None)
+        await scenario._wait_until(lambda: get_state(scenario).command_state.deferred_removals, "the deferral")
+        await operators.change_members(None, leaver)
+        await asyncio.sleep(10)
+        state = get_state(scenario)
+        assert state.round == round_number and not state.command_state.deferred_removals
+        removal = RemoveMember(leaver.member.name, leaver.member.key)
+        approver_keys = [
+            set(item.approvers) for item in state.command_state.proposals if item.proposal.change == removal
+        ]
+        assert approver_keys == [{machine.member.key for machine in approvers}]
 
     run_script(run_steps)

@@ -424,7 +424,8 @@ class MemberReconciler(ConsortiumView):
             withdrawn += (deferred,)
             proposal = pending.select_proposal(removal)
             # The operator's later request counts, and an invalid removal would be refused at its request too.
-            if not any(is_contradiction(state.settings, removal, other) for other in own_changes):
+            requests = (change for change in own_changes if not is_automatic_removal(change))
+            if not any(is_contradiction(state.settings, removal, other) for other in requests):
                 with contextlib.suppress(RequestError):
                     check_proposal(peer, proposal)
                     approved.append(proposal)
