@@ -8,7 +8,7 @@ from collections.abc import Callable
 import torch
 from torch import nn
 
-from swarmledger.torch.model_guard import MAX_FULL_CHECK_INTERVAL, ModelGuard
+from swarmledger.torch.model_guard import ModelGuard
 from swarmledger.torch.tensor_access import ModuleTensors
 
 
@@ -43,7 +43,7 @@ WORKLOADS: dict[str, Callable[[], tuple[nn.Module, torch.Tensor]]] = {
 
 
 def measure_step(model: nn.Module, inputs: torch.Tensor, optimizer_name: str, step_count: int) -> tuple[float, ...]:
-    """Return the median seconds of a step without the check and of the check, and a step's share of the full ones."""
+    """Return the median seconds of a step without the check and of the check."""
     optimizer = getattr(torch.optim, optimizer_name)(model.parameters(), lr=1e-4)
     tensors = ModuleTensors(model, model.state_dict())
     guard = ModelGuard(model, tensors, has_explicit_steps=False)
@@ -60,10 +60,7 @@ def measure_step(model: nn.Module, inputs: torch.Tensor, optimizer_name: str, st
         guard.end_step()
         check_seconds.append(time.perf_counter() - start_time - step_seconds[-1])
     guard.release()
-    start_time = time.perf_counter()
-    tensors.compute_full_checksum().list_changed_names(tensors.compute_full_checksum())
-    full_check_seconds = (time.perf_counter() - start_time) / MAX_FULL_CHECK_INTERVAL
-    return statistics.median(step_seconds), statistics.median(check_seconds), full_check_seconds
+    return statistics.median(step_seconds), statistics.median(check_seconds)
 
 
 def main() -> None:
@@ -74,11 +71,10 @@ def main() -> None:
     torch.set_num_threads(1)
     for name, create_workload in WORKLOADS.items():
         model, inputs = create_workload()
-        step_seconds, check_seconds, full_seconds = measure_step(model, inputs, arguments.optimizer, arguments.steps)
+        step_seconds, check_seconds = measure_step(model, inputs, arguments.optimizer, arguments.steps)
         print(
             f"{name}: {len(model.state_dict())} tensors, step {1000 * step_seconds:.2f} ms, "
-            f"check {1000 * check_seconds:.3f} ms, {check_seconds / step_seconds:.2%}, "
-            f"full checks {full_seconds / step_seconds:.2%}"
+            f"check {1000 * check_seconds:.3f} ms, {check_seconds / step_seconds:.2%}"
         )
 
 

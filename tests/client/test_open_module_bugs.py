@@ -1,5 +1,6 @@
 """Known issues of the callbacks' checks and ranks. Each test states the right behavior."""
 
+import contextlib
 import subprocess
 import sys
 
@@ -57,8 +58,21 @@ def create_network():
     return torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.BatchNorm1d(4))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="most steps compare only a sample of the values")
-def test_change_of_one_weight_between_two_steps_is_refused(start_fake_peer, serialize_model):
+@pytest.mark.parametrize("step_count", [0, 5, 12])
+@pytest.mark.parametrize(
+    "actions",
+    [
+        "change",
+        "change, validate",
+        "score, change",
+        "modify, change",
+        pytest.param(
+            "validate, change",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a forward pass may write too"),
+        ),
+    ],
+)
+def test_change_of_one_weight_between_two_steps_is_refused(start_fake_peer, serialize_model, actions, step_count):
     model = torch.nn.Linear(512, 512)
     peer = start_fake_peer(serialize_model(model), auto_commit=True)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
@@ -73,8 +87,14 @@ def test_change_of_one_weight_between_two_steps_is_refused(start_fake_peer, seri
 
     callback.on_train_begin()
     try:
-        take_steps(5)
-        model.weight.data[100, 101] += 1
+        take_steps(step_count)
+        for action in actions.split(", "):
+            scopes = {"score": callback.use_committed_model, "modify": callback.modify_model}
+            with scopes.get(action, contextlib.nullcontext)(), torch.no_grad():
+                if action == "change":
+                    model.weight.data[100, 101] += 1
+                else:
+                    model(torch.ones(512))
         with pytest.raises(SwarmLedgerError, match="changed outside a training step"):
             take_steps(7)
     finally:

@@ -175,7 +175,7 @@ def test_repeated_change_of_one_unsampled_value_raises(start_training, first_ste
             take_step(model)
             callback.on_batch_end()
             model[0].table.data[0, 1] += step >= first_step
-    assert step == {1: 2, 3: 5, 300: 513}[first_step] and peer.updates == {}
+    assert step == first_step + 1 and peer.updates == {}
 
 
 def test_check_that_an_accelerator_defers_raises_before_the_update(start_training, monkeypatch):

@@ -330,7 +330,6 @@ class SwarmCallback:
                 return
         if round_fraction < 1:
             self._set_progress(round_fraction)
-            self.guard.schedule_full_check()
         else:
             with self._stop_on_termination(), defer_collections():
                 self._synchronize_model()

@@ -35,8 +35,6 @@ _MAX_DEFERRED_CHECK_COUNT = 32
 _SMALL_TENSOR_ELEMENT_COUNT = 2**14
 _SMALL_TENSOR_SAMPLE_COUNT = 8
 _MAX_SMALL_TENSOR_STRIDE = 32
-# Two passes over the model take up to about a tenth of a step's time.
-MAX_FULL_CHECK_INTERVAL = 256
 _REMEDY = (
     "put it inside `with callback.modify_model():` if it is meant for the study, or list the tensors in local_tensors"
 )
@@ -57,7 +55,9 @@ class ModelGuard:
         self._checksums: list[Checksum] = []
         """The recorded checksum, and that after later forward passes, whose writes a script may undo."""
         self._full_checksum: Checksum | None = None
-        self._step_count = 0
+        """Of all values, until a step or a validation begins. A change of a few values can miss every sample."""
+        self._swapped_values: dict[str, bytes] = {}
+        """The full checksum of each tensor that had changed when a validation began."""
         self._deferred_checks: list[tuple[Checksum, list[Checksum], bool]] = []
         self._step_names: frozenset[str] | None = None
         """The tensors that steps compare. None stands for all, until the round's training has changed a parameter."""
@@ -103,7 +103,7 @@ class ModelGuard:
             self._defer_check(ignores_buffers)
             if self._checksums[0].is_on_cpu or len(self._deferred_checks) >= _MAX_DEFERRED_CHECK_COUNT:
                 self._run_deferred_checks()
-            self._is_in_step = True
+            self._is_in_step, self._full_checksum = True, None
             self._watcher.disable_hooks()
         self._has_gradient |= has_gradient
 
@@ -119,15 +119,6 @@ class ModelGuard:
             trained_names := self._checksums[0].list_changed_names(previous_checksum) & self._parameter_names
         ):
             self._step_names = _select_step_names(self._element_counts, trained_names)
-
-    def schedule_full_check(self) -> None:
-        """Call after a step that another follows. A change of a few values, as by a clamp, can miss every sample.
-
-        It is usually repeated in each step, so all values are compared after steps 1, 2, 4 and so on, up to a limit.
-        """
-        self._step_count += 1
-        if self._step_count.bit_count() == 1 or self._step_count % MAX_FULL_CHECK_INTERVAL == 0:
-            self._full_checksum = None if self._is_released else self._tensors.compute_full_checksum()
 
     def end_epoch(self) -> None:
         """End a step of leftover batches. Forward passes without a gradient were a validation, and no step."""
@@ -161,8 +152,9 @@ class ModelGuard:
         try:
             yield
         finally:
-            self._checksums, self._full_checksum = [self._compute_checksum()], None
+            self._checksums = [self._compute_checksum()]
             if not was_in_step:
+                self._record_full_checksum()
                 self._is_in_step = self._has_gradient = False
                 self._update_watcher()
 
@@ -243,7 +235,8 @@ class ModelGuard:
             self.begin_step(has_gradient=not self._has_gradient_hooks)
         else:
             self._forward_count += 1
-            self._full_checksum = None
+            if self._full_checksum is not None and not self._block_depth:
+                self._record_swapped_values(self._full_checksum)
             self._is_forward_exempt = not self.list_changed_names()
 
     def _exit_forward(self) -> None:
@@ -256,11 +249,26 @@ class ModelGuard:
     def _defer_check(self, ignores_buffers: bool) -> None:
         self._deferred_checks.append((self._compute_checksum(), self._checksums, ignores_buffers))
         if (checksum := self._full_checksum) is not None and not self._block_depth:
-            self._full_checksum = None
             self._deferred_checks.append((self._tensors.compute_full_checksum(), [checksum], ignores_buffers))
+        if self._swapped_values and not self._block_depth:
+            values = self._tensors.compute_full_checksum().map_names_to_bytes()
+            self._violating_names |= {name for name, _ in self._swapped_values.items() & values.items()}
+            self._swapped_values = {}
+
+    def _record_swapped_values(self, previous_checksum: Checksum) -> None:
+        """The forward passes of a validation may write, so only an earlier change that stays is a violation."""
+        checksum, self._full_checksum = self._tensors.compute_full_checksum(), None
+        names = self._compare_checksums(checksum, [previous_checksum]) & self._parameter_names
+        values = checksum.map_names_to_bytes() if names else {}
+        self._swapped_values = {name: values[name] for name in names}
+
+    def _record_full_checksum(self) -> None:
+        self._swapped_values = {}
+        self._full_checksum = None if self._is_released else self._tensors.compute_full_checksum()
 
     def _record_checksum(self) -> None:
-        self._recorded_names, self._full_checksum = self._step_names, None
+        self._recorded_names = self._step_names
+        self._record_full_checksum()
         self._checksums = [self._compute_checksum()]
         self._is_in_step = self._has_gradient = False
         self._update_watcher()

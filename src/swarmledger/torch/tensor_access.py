@@ -3,7 +3,7 @@
 import ctypes
 import operator
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -63,6 +63,7 @@ class ModuleTensors:
         self._shared_names = list(shared_names)
         self._locations: _Locations = {}
         self._sampler = self._partial_sampler = _Sampler({})
+        self._full_sampler = _FullSampler({})
         self._partial_names: frozenset[str] | None = None
         self.locate_tensors()
 
@@ -83,6 +84,7 @@ class ModuleTensors:
         locations = self._find_locations(tensors)
         if _identify_locations(locations) != _identify_locations(self._locations):
             self._locations, self._sampler, self._partial_names = locations, _Sampler(locations), None
+            self._full_sampler = _FullSampler(locations)
         return tensors
 
     def select_differing_tensors(self, values: Tensors) -> Tensors:
@@ -104,12 +106,11 @@ class ModuleTensors:
 
     def compute_full_checksum(self) -> Checksum:
         """Covers every element, in one pass over the tensors. It does not wait for a device."""
-        tensors = {name: registry[key] for name, (registry, key) in self._locations.items()}
-        groups: dict[torch.device, Tensors] = defaultdict(dict)
-        for name, value in map_tensors(lambda name: sum_bytes(tensors[name]), tensors).items():
-            groups[value.device][name] = value
-        samples = [torch.stack(list(sums.values())) for sums in groups.values()]
-        return Checksum([[(name, samples[0].itemsize) for name in sums] for sums in groups.values()], samples)
+        try:
+            return self._full_sampler.compute_checksum()
+        except (KeyError, TypeError):
+            self.locate_tensors()
+            return self._full_sampler.compute_checksum()
 
     def _get_sampler(self, names: frozenset[str] | None) -> "_Sampler":
         if names is None:
@@ -149,7 +150,10 @@ class _ShardLocation(NamedTuple):
 class _Sampler:
     """Keeps views of the sampled elements, so that a checksum takes one call for the CPU, and one per other dtype."""
 
-    def __init__(self, locations: _Locations) -> None:
+    def __init__(
+        self, locations: _Locations, create_view: Callable[[torch.Tensor], torch.Tensor] | None = None
+    ) -> None:
+        self._create_view = create_view or _create_sample_view
         self._names = list(locations)
         self._registries = [registry for registry, _ in locations.values()]
         self._keys = [key for _, key in locations.values()]
@@ -177,7 +181,7 @@ class _Sampler:
         groups: dict[object, Tensors] = defaultdict(dict, [("cpu", {})])
         for name, address, registry, key in zip(self._names, addresses, self._registries, self._keys, strict=True):
             if (view := previous_views.get((name, address))) is None:
-                view = _create_sample_view(registry[key])
+                view = self._create_view(registry[key])
             self._views[name, address] = view
             if view.numel():
                 is_plain = view.is_cpu and type(view) is torch.Tensor
@@ -187,6 +191,40 @@ class _Sampler:
             self._layout = layout
         self._arrays = list(map(_view_as_array, groups.pop("cpu").values()))
         self._view_groups = [list(views.values()) for views in groups.values()]
+
+
+class _FullSampler:
+    """Copies the small tensors, which is faster than a sum of each, and adds up the bytes of the others."""
+
+    def __init__(self, locations: _Locations) -> None:
+        tensors = {name: registry[key] for name, (registry, key) in locations.items()}
+        small_names = {name for name, value in tensors.items() if _is_copied(value)}
+        self._sampler = _Sampler(
+            {name: item for name, item in locations.items() if name in small_names}, _flatten_tensor
+        )
+        self._summed_locations = {name: item for name, item in locations.items() if name not in small_names}
+        self._layout: list[Sequence[tuple[str, int]]] = []
+
+    def compute_checksum(self) -> Checksum:
+        groups: dict[torch.device, Tensors] = defaultdict(dict)
+        for name, (registry, key) in self._summed_locations.items():
+            value = sum_bytes(registry[key])
+            groups[value.device][name] = value
+        layout, samples = self._sampler.compute_checksum()
+        layout = [*layout, *([(name, value.itemsize) for name, value in sums.items()] for sums in groups.values())]
+        if layout != self._layout:
+            self._layout = layout
+        return Checksum(self._layout, [*samples, *(torch.stack(list(sums.values())) for sums in groups.values())])
+
+
+def _is_copied(tensor: torch.Tensor) -> bool:
+    """Up to 64 copies wait on an accelerator for their comparison."""
+    return tensor.nbytes <= (2**16 if tensor.is_cpu else 2**13) and _order_by_stride(tensor).is_contiguous()
+
+
+def _flatten_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    values = _order_by_stride(tensor)
+    return values.view(-1) if values.is_contiguous() else _create_sample_view(tensor)
 
 
 def _view_as_array(view: torch.Tensor) -> NDArray[np.uint8]:
