@@ -14,6 +14,8 @@ That still refused a script which restarts with the layer frozen. A model acting
 
 **Cost.** One `state_dict` and one hook per frozen local parameter in each round, and one synchronous write per layer that gets a gradient. A layer that gets gradients but no steps keeps its file. Not measured. The restart discards the layer's training of the interrupted round, as for every other tensor.
 
-**Open.** No gradient precedes a direct write to a frozen layer. A checkpoint from the round of that write is still refused if the layer is frozen or the study has finished, as is one for whose file the disk had no room. Only the rejected copy restores the first (`test_checkpoint_of_a_directly_overwritten_layer_may_continue`).
+**Third fix.** No gradient precedes a direct write to a frozen layer. So each `on_batch_end` and `close` reads the version counters of the frozen parameters, and writes the layer of one whose values have changed.
+
+**Open.** A checkpoint is still refused after a write that changes no counter, after a kill before the next hook, and if the disk had no room for the file. Only the rejected copy restores the first two (`test_checkpoint_of_a_directly_overwritten_layer_may_continue`).
 
 **Tests.** `tests/client/test_initial_layers.py`, and the three `test_checkpoint_of_the_round_that_unfreezes_a_layer_*`.

@@ -1,5 +1,6 @@
 """A restart from a checkpoint of the round that first trains a local layer has the committed state."""
 
+import contextlib
 import copy
 import io
 
@@ -113,13 +114,36 @@ def test_watched_layer_stays_frozen_and_can_be_pickled(peer):
     assert not list_initial_files(peer)
 
 
-@pytest.mark.xfail(strict=True, raises=SchemaError, reason="no gradient precedes the write, so no file has the values")
-def test_checkpoint_of_a_directly_overwritten_layer_may_continue(peer):
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "close",
+        "kill",
+        pytest.param(
+            "early kill",
+            marks=pytest.mark.xfail(strict=True, raises=SchemaError, reason="no hook has run since the write"),
+        ),
+    ],
+)
+def test_checkpoint_of_a_directly_overwritten_layer_may_continue(peer, ending):
     callback = start_trainer(model := create_model(), peer)
     model[4].bias += 1
     (resumed_model := create_model()).load_state_dict(model.state_dict())
+    if ending == "kill":
+        callback.on_batch_end()
+    if ending == "close":
+        callback.close()
+    with contextlib.closing(callback):
+        start_trainer(resumed_model, peer).close()
+    assert_same_state(resumed_model.state_dict(), create_model().state_dict())
+
+
+def test_write_of_the_same_values_keeps_no_copy_of_a_layer(peer):
+    callback = start_trainer(model := create_model(), peer)
+    model.load_state_dict(create_model().state_dict())
+    train_step(model, callback)
     callback.close()
-    start_trainer(resumed_model, peer).close()
+    assert not list_initial_files(peer)
 
 
 def create_model_without_affine_parameters():

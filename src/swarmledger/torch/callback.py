@@ -167,6 +167,7 @@ class SwarmCallback:
     def on_batch_end(self, batch: int | None = None) -> None:
         """Call after the optimizer's step. `batch` is accepted for HPE Swarm Learning scripts and is not used."""
         self.guard.end_step()
+        self._local_sync.keeper.write_overwritten_layers()
         # The number of Opacus's partial batches depends on the sample, so they are no steps.
         if self._privacy is None or self._privacy.has_new_step():
             self._pacer.count_step()

@@ -20,7 +20,7 @@ from swarmledger.torch.frozen_tensors import compare_with_catalog, list_comparab
 from swarmledger.torch.local_files import LocalFiles, read_tensor_file, write_tensor_file
 from swarmledger.torch.local_state import LocalState, watch_gradient
 from swarmledger.torch.selection import TensorSelection
-from swarmledger.torch.state import Tensors, get_state, map_parameters_to_state_names
+from swarmledger.torch.state import Tensors, are_identical, get_state, map_parameters_to_state_names
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -42,6 +42,10 @@ class InitialLayers:
                 self._names_by_path[self._compute_path(name)].update(aliases)
         self._pending_paths: set[Path] = set()
         self._gradient_hooks = ExitStack()
+        self._parameters: Tensors = {}
+        """The frozen ones of the pending layers."""
+        self._versions: list[int] = []
+        self._local_state: LocalState | None = None
 
     def read_tensors(self, founder_names: set[str], stored_names: Collection[str]) -> Tensors:
         """Return the kept layers in which one of `founder_names` differs from the genesis, without `stored_names`."""
@@ -69,6 +73,22 @@ class InitialLayers:
         for parameter, name in map_parameters_to_state_names(self._module).items():
             if name in names and (path := self._compute_path(name)) in self._pending_paths:
                 self._gradient_hooks.callback(watch_gradient(parameter, partial(self._write_layer, local_state, path)))
+                if not (parameter.requires_grad or parameter.is_inference()):
+                    self._parameters[name] = parameter
+        self._local_state, self._versions = local_state, self._list_versions()
+
+    def write_overwritten_layers(self) -> None:
+        """Write the committed values of each frozen layer that the script has changed. It misses `.data`."""
+        if self._local_state is None or (versions := self._list_versions()) == self._versions:
+            return
+        copies = self._local_state.get_disk_copies() | self._local_state.snapshot
+        for (name, parameter), version, old_version in zip(
+            self._parameters.items(), versions, self._versions, strict=True
+        ):
+            if version != old_version and (path := self._compute_path(name)) in self._pending_paths:
+                if self._names_by_path[path] <= copies.keys() and not are_identical(parameter.detach(), copies[name]):
+                    self._write_layer(self._local_state, path)
+        self._versions = versions
 
     def write_layers(self, local_state: LocalState, names: set[str]) -> None:
         """Write the committed values of the layers of `names`, which get no gradient. Call after `watch_gradients`."""
@@ -87,6 +107,10 @@ class InitialLayers:
     def release(self) -> None:
         self._gradient_hooks.close()
         self._pending_paths.clear()
+        self._parameters, self._local_state = {}, None
+
+    def _list_versions(self) -> list[int]:
+        return [parameter._version for parameter in self._parameters.values()]
 
     def _compute_path(self, name: str) -> Path:
         digest = hashlib.sha256(name.rpartition(".")[0].encode()).hexdigest()

@@ -139,6 +139,10 @@ class LocalTensorKeeper:
             self._initial_layers.watch_gradients(local_state, names)
             self._initial_layers.write_layers(local_state, names & unfrozen_mean_names)
 
+    def write_overwritten_layers(self) -> None:
+        if self._initial_layers:
+            self._initial_layers.write_overwritten_layers()
+
     def check_unchanged_tensors(self, local_state: LocalState, optimizers: Sequence[torch.optim.Optimizer]) -> None:
         """Compare the tensors that the first training has left unchanged with the genesis, whatever their flags.
 
@@ -161,6 +165,7 @@ class LocalTensorKeeper:
         return bool(self._selection.matched_names) and (not self._is_classified or bool(self._differing_names))
 
     def release(self) -> None:
+        self.write_overwritten_layers()
         self._gradient_hooks.close()
         if self._initial_layers:
             self._initial_layers.release()
