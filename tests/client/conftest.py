@@ -1,5 +1,7 @@
+import gc
 import logging
 import sys
+import threading
 from contextlib import ExitStack
 
 import pytest
@@ -13,6 +15,24 @@ from tests.support.cluster import PeerProcess
 def capture_warnings(caplog):
     """A simulation that ran earlier in this worker has raised the root logger's level."""
     caplog.set_level(logging.WARNING)
+
+
+@pytest.fixture(autouse=True)
+def omit_warnings_of_finalizers():
+    """Collecting an earlier test's unclosed callback logs that its script stops training."""
+    state, logger = threading.local(), logging.getLogger("swarmledger.client")
+
+    def record_phase(phase, details):
+        state.is_collecting = phase == "start"
+
+    def is_outside_collection(record):
+        return not getattr(state, "is_collecting", False)
+
+    gc.callbacks.append(record_phase)
+    logger.addFilter(is_outside_collection)
+    yield
+    logger.removeFilter(is_outside_collection)
+    gc.callbacks.remove(record_phase)
 
 
 @pytest.fixture(autouse=True)
