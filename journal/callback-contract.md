@@ -45,11 +45,11 @@ Samples miss a change of a few values, such as a clamp after `on_batch_end`.
 | Option | Result |
 |---|---|
 | A full checksum at each submission | Not built. A submission follows its step directly, so there is no earlier checksum to compare with. |
-| A full checksum after every step | Not built. From the figures below, two passes cost 3 to 5% of a large model's step. |
+| **A full checksum after every step** | Built last. From the figures below, two passes cost 3 to 5% of a large model's step. |
 | Version counters | Not built. They miss writes to `.data`, and cannot tell a change from a swap that was undone. |
-| **A full checksum after steps 1, 2, 4 and so on, and every 256th** | 0.01 to 0.05% of the steps' time, and 0.25 to 0.5% with tiny layers. It finds a change that the loop repeats, usually at its first occurrence. |
+| A full checksum after steps 1, 2, 4 and so on, and every 256th | 0.01 to 0.05% of the steps' time, and 0.25 to 0.5% with tiny layers. It finds a change that the loop repeats, usually at its first occurrence. |
 
-A single change of a few values can still pass as training. Together, the checks cost 0.07 to 0.9% in the first five rows above, and 8% of a step of 0.2 ms.
+Together, those checks cost 0.07 to 0.9% in the first five rows above, and 8% of a step of 0.2 ms. A single change of a few values still passed as training, so [every step now compares all values](bug-rare-change-passes-as-training.md).
 
 ## Choices inside the contract
 
