@@ -55,8 +55,8 @@ _REPLACEMENTS = (
     ),
     (
         "ledger/views.py",
-        '        "updates": [_',
-        '        **({"leader_release": entry.leader_release} if entry.leader_release else {}),\n        "updates": [_',
+        '        "updates": [\n',
+        '        **({"leader_release": entry.leader_release} if entry.leader_release else {}),\n        "updates": [\n',
     ),
 )
 

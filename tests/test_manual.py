@@ -191,8 +191,9 @@ def test_study_from_founding_to_offline_audit(consortium):
 
     best = run_command("log a --best accuracy --mode max")
     assert best["value"] > 0.9
-    next_entry = run_command("log a")["entries"][best["round"] + 1]
-    assert best["members_without_score"] == [exclusion["member"] for exclusion in next_entry["excluded"]]
+    # Every trainer scores the final model, which no entry follows.
+    next_entries = run_command("log a")["entries"][best["round"] + 1 : best["round"] + 2]
+    assert best["members_without_score"] == [item["member"] for entry in next_entries for item in entry["excluded"]]
     run_command(f"export a --round {best['round']} --output best.safetensors")
     assert hashlib.sha256(Path("best.safetensors").read_bytes()).hexdigest() == best["model_hash"]
     run_command("export f --output final.safetensors")

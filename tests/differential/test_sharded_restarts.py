@@ -158,7 +158,8 @@ def test_restart_in_every_round_changes_no_rate_or_optimizer_state(
     results = []
     for restarts in (False, True):
         module = torch.nn.ModuleDict({"network": Network()}) if train_model is train_with_lightning else None
-        site_directory = found_study(1, module=module, max_rounds=ROUND_COUNT)[0].path
+        # The revert's round does not count toward `max_rounds`.
+        site_directory = found_study(1, module=module, max_rounds=ROUND_COUNT - 1)[0].path
         script = Script(site_directory, tmp_path / f"checkpoint-{restarts}", restarts)
         results.append(start_ranks(2, run_script, train_model, script, load_time)())
     assert results[1] == results[0]

@@ -116,7 +116,7 @@ class StudyState:
     command_state: CommandState = dataclasses.field(default_factory=CommandState)
     masking_keys: MaskingKeys = ()
     statistics_round_count: int = 0
-    """How many entries `max_rounds` omits: those without updates, and in format 5 only those of statistics."""
+    """How many entries `max_rounds` omits: those without training, and in format 5 only those of statistics."""
     closing_entry_count: int = 0
     """How many entries follow the finish."""
     closed_decision_count: int = 0
@@ -369,7 +369,7 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
         masking_keys=entry.masking_keys,
         closing_entry_count=state.closing_entry_count + state.is_finished,
         closed_decision_count=state.closed_decision_count + (len(entry.decisions) if state.is_finished else 0),
-        statistics_round_count=state.statistics_round_count + (not state.is_finished and _is_uncounted(entry)),
+        statistics_round_count=state.statistics_round_count + (not state.is_finished and _is_uncounted(state, entry)),
     )
     admitted_keys = [item.change.member.key for item in entry.proposals if isinstance(item.change, JoinChange)]
     # An upgrade's own entry follows the earlier format, also for the rules that end its round.
@@ -385,14 +385,21 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
     return dataclasses.replace(next_state, configuration=configuration, command_state=command_state)
 
 
-def _is_uncounted(entry: Entry) -> bool:
+def _is_uncounted(state: StudyState, entry: Entry) -> bool:
     # No earlier release stores an upgrade's entry, so that entry may follow the new rule.
     if get_format_rules(entry.next_format_version).counts_only_merges:
-        return not entry.updates
+        return not (entry.updates or _has_only_refused_updates(state, entry))
     # The payloads of statistics can fill a round's commands, and only an entry makes space for more.
     if entry.updates or entry.proposals:
         return False
     return any(isinstance(command.operation, AddStatistic) for command in entry.list_commands())
+
+
+def _has_only_refused_updates(state: StudyState, entry: Entry) -> bool:
+    """Enough sites have trained, and the rules merge none. That may repeat forever, as at a learning rate of 0."""
+    if entry.proposals or state.masked_list or not state.is_training:
+        return False
+    return len(entry.excluded_updates) >= state.min_updates
 
 
 def apply_changes(

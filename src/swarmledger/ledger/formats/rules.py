@@ -59,7 +59,7 @@ class FormatRules:
         """Before, the default and the limit of `max_group_size` are 64."""
 
         self.counts_only_merges = version >= 6
-        """An entry without updates uses up none of `max_rounds`. Before, only an entry of statistics is exempt."""
+        """Only an entry with merged or refused updates counts toward `max_rounds`. Before, all but statistics do."""
         self.has_fixed_case_folding = version >= 6
         """Study names are compared by `ledger/names.py`. Before, by the Unicode version of each interpreter."""
         self.has_closing_entries = version >= 6
