@@ -4,6 +4,7 @@ import select
 import socket
 import subprocess
 import sys
+import threading
 
 import pytest
 from click.testing import CliRunner
@@ -12,7 +13,7 @@ from swarmledger import Client
 from swarmledger.cli.main import root_command
 from swarmledger.client import client as client_module
 from swarmledger.client import model, presence, update
-from swarmledger.client.http import PeerUnreachableError
+from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.client.presence import TrainerLease
 from tests.support.cluster import create_weights, wait_until
 from tests.support.faults import get_refusal
@@ -97,7 +98,9 @@ def test_process_for_one_round_releases_only_its_own_lease(peer):
 
 
 @pytest.mark.parametrize("has_ended", [False, True])
-def test_lease_survives_a_restart_of_the_peer_during_a_task(peer, has_ended):
+def test_lease_survives_a_restart_of_the_peer_during_a_task(peer, monkeypatch, has_ended):
+    # `end_training` may arrive after the renewal has read the status.
+    monkeypatch.setattr(TrainerLease, "_has_training_ended", lambda lease: False)
     client = Client(peer.path)
     next(tasks := client.iter_tasks())
     lease = tasks.gi_frame.f_locals["lease"]
@@ -115,6 +118,27 @@ def test_lease_survives_a_restart_of_the_peer_during_a_task(peer, has_ended):
     assert peer.get_status()["trainer"] == ("ended" if has_ended else "training")
     lease.close()
     wait_for_trainer_state(peer, "ended" if has_ended else "lost")
+
+
+def test_lease_survives_a_replacement_of_the_token_during_a_task(peer, monkeypatch):
+    next(tasks := Client(peer.path).iter_tasks())
+    lease, old_token = tasks.gi_frame.f_locals["lease"], (peer.path / "api.token").read_text()
+    open_stream, renewal_event = ApiConnection.open_stream, threading.Event()
+
+    def record_renewal(connection, *arguments):
+        has_new_token = connection._token.value != old_token.strip()
+        stream = open_stream(connection, *arguments)
+        if has_new_token:
+            renewal_event.set()
+        return stream
+
+    monkeypatch.setattr(ApiConnection, "open_stream", record_renewal)
+    peer.kill()
+    peer.start("--restored")
+    wait_until(renewal_event.is_set, "a renewal with the new token")
+    wait_until(lambda: (request := lease._request).has_response.is_set() and request.is_open, "the lease")
+    lease.close()
+    wait_for_trainer_state(peer, "lost")
 
 
 def test_restart_of_the_peer_does_not_undo_end_training(peer, monkeypatch):

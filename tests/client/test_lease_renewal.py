@@ -8,6 +8,8 @@ import pytest
 import safetensors.numpy
 
 from swarmledger import Client
+from swarmledger.client import presence
+from swarmledger.client.http import ApiConnection
 from tests.client import fake_peer
 
 
@@ -47,4 +49,20 @@ def test_lease_that_ends_during_a_task_is_renewed(peer, monkeypatch):
         # The fake peer ends each lease at once, as a restart does.
         next(tasks)
         monkeypatch.setattr(fake_peer._Handler, "do_POST", record_renewal)
-        assert renewal_event.wait(60)
+        assert renewal_event.wait(60) and presence._RENEWAL_INTERVAL_SECONDS < 5
+
+
+def test_renewal_sends_no_lease_after_the_end_of_training(peer, monkeypatch):
+    """A peer of 0.5.0 takes every lease for a start of training."""
+    get_status, status_requests = peer.get_status, threading.Semaphore(0)
+
+    def get_ended_status():
+        status_requests.release()
+        return get_status() | {"trainer": "ended"}
+
+    monkeypatch.setattr(presence, "_RENEWAL_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(peer, "get_status", get_ended_status)
+    with contextlib.closing(presence.TrainerLease(ApiConnection.from_site(peer.site_directory))) as lease:
+        lease.renew()
+        assert all(status_requests.acquire(timeout=60) for _ in range(3))
+        assert peer.trainer_requests.count("lease") <= 1

@@ -89,6 +89,10 @@ class TrainerLease:
             with self._lock:
                 self._stop_event.set()
 
+    def _has_training_ended(self) -> bool:
+        """A peer of 0.5.0 lets a renewal undo `end_training`. This request also reloads a token that was replaced."""
+        return bool(self._connection.request_json("GET", "/v1/status").get("trainer") == "ended")
+
     def _renew_until_stopped(self, stop_event: threading.Event) -> None:
         headers = {**self._headers, "X-Lease-Renewal": "true"}
         while not stop_event.wait(_RENEWAL_INTERVAL_SECONDS):
@@ -96,6 +100,8 @@ class TrainerLease:
                 continue
             # An exiting interpreter refuses the reading thread with a RuntimeError.
             with contextlib.suppress(SwarmLedgerError, RuntimeError):
+                if self._has_training_ended():
+                    continue
                 request = _OpenRequest(self._connection.open_stream("POST", "/v1/trainer/lease", headers))
                 with self._lock:
                     if not stop_event.is_set():
