@@ -496,6 +496,7 @@ class StudyRunner:
         """Also keep the reservation current. A start has work too, so only lasting work resumes the other members."""
         configuration, idle_at, started_at = None, self._root.now, self._root.now
         while True:
+            await self._usage.store_grant(self.site.path)
             state, now = peer.history.state, self._root.now
             has_ended = state.is_finished or get_peer_state(peer) == "removed"
             if configuration != (configuration := (state.settings, len(state.members), has_ended)):

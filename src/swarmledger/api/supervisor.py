@@ -436,7 +436,7 @@ class StudySupervisor:
         usage = StudyUsage(path.stat().st_dev, measure_directory_bytes(site.data_path))
         if not (path / SUSPENSION_NAME).exists():
             genesis = site.read_genesis() if studies.has_genesis(path) else read_genesis(path / DRAFT_NAME)
-            usage.reservation = estimate_initial_reservation(genesis)
+            usage.load_grant(path, estimate_initial_reservation(genesis))
         return site, usage
 
     async def _stop_study(self, name: str) -> None:

@@ -5,6 +5,7 @@ its reservation fits beside the others. A study may raise or outgrow its reserva
 nobody has reserved, and only up to `max_study_disk_bytes`. Beyond that, its disk is full, and the others continue.
 """
 
+import asyncio
 import contextlib
 import dataclasses
 import errno
@@ -17,12 +18,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from swarmledger import tuning
-from swarmledger.errors import RequestError
+from swarmledger.errors import RequestError, SwarmLedgerError
+from swarmledger.files import write_file
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.processes import read_memory_limit_bytes
-from swarmledger.site.directory import Site
+from swarmledger.site.directory import GRANT_NAME, Site
 from swarmledger.storage.capacity import estimate_lifetime_bytes
 from swarmledger.storage.disk import File, LocalDisk
 from swarmledger.storage.models import create_layout
@@ -46,6 +48,25 @@ class StudyUsage:
     reservation: Reservation = dataclasses.field(default_factory=Reservation)
     granted_bytes: float = math.inf
     """Limits the reserved disk space, while a raised `reservation` exceeds what the other studies leave."""
+    initial_bytes: int = 0
+    """The disk space that the study's genesis reserves."""
+    stored_bytes: int = 0
+    """The disk space that the next start reserves."""
+
+    def load_grant(self, study_path: Path, initial_reservation: Reservation) -> None:
+        """Another extended study would take the granted space while this one reads its ledger."""
+        self.stored_bytes = self.initial_bytes = initial_reservation.disk_bytes
+        with contextlib.suppress(OSError, ValueError):
+            self.stored_bytes = max(self.initial_bytes, int((study_path / GRANT_NAME).read_bytes()))
+        self.reservation = initial_reservation._replace(disk_bytes=self.stored_bytes)
+
+    async def store_grant(self, study_path: Path) -> None:
+        """Write the granted disk space if it has changed. A failed write is repeated by the next call."""
+        byte_count = int(max(self.initial_bytes, min(self.reservation.disk_bytes, self.granted_bytes)))
+        if byte_count != self.stored_bytes:
+            with contextlib.suppress(SwarmLedgerError, OSError):
+                await asyncio.to_thread(write_file, study_path / GRANT_NAME, b"%d\n" % byte_count, overwrite=True)
+                self.stored_bytes = byte_count
 
     @property
     def unused_bytes(self) -> int:

@@ -51,6 +51,7 @@ RESTORED_NAME = "restored"
 DELETED_NAME = "deleted"
 ABANDONED_NAME = "abandoned"
 SECURE_NAME = "secure"
+GRANT_NAME = "reserved-bytes"
 LOCK_NAME = "peer.lock"
 # Its directory in the agent's work_directory, because the name of a standalone study may be no file name.
 STANDALONE_WORK_NAME = "study"
@@ -183,7 +184,7 @@ class Site:
         """Refuse an output file that would replace a part of this site."""
         local_names = TOKENS_NAME, CODE_APPROVALS_NAME, AGENT_CONFIG_NAME, AGENT_LOCK_NAME, _SEEDS_NAME, LOCK_NAME
         names = *_FILE_NAMES, DATA_NAME, PERMISSIONS_NAME, *local_names
-        study_names = *names, DRAFT_NAME, SUSPENSION_NAME, RESTORED_NAME, DELETED_NAME, SECURE_NAME
+        study_names = *names, DRAFT_NAME, SUSPENSION_NAME, RESTORED_NAME, DELETED_NAME, SECURE_NAME, GRANT_NAME
         study_paths = {config_path.parent for config_path in self.root_path.glob(f"{STUDIES_NAME}/*/{CONFIG_NAME}")}
         own_paths = [parent / name for parent in {self.path, self.root_path} for name in names]
         own_paths += [parent / name for parent in study_paths for name in study_names]
