@@ -16,4 +16,4 @@ Found by a model acting as tester of the core.
 
 **Tests.** `test_request_succeeds_while_a_slow_majority_downloads_the_proposed_model` was an expected failure. `test_request_that_outlasts_a_slow_download_names_it` is new.
 
-That test's links had 1 kB/s, which the heartbeats alone fill: the slow members went offline in turn, and the leaders resigned for lack of progress. Requests still fail on such links. It now has the same download time with 20 times the model and the rate, and fails without the fix.
+That test's links had 1 kB/s, which the heartbeats alone fill: the slow members went offline in turn, and the leaders resigned for lack of progress. Requests still fail on such links. That case stays an expected failure. A second one has the same download time with 20 times the model and the rate, and fails without the fix.

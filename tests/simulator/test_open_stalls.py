@@ -114,11 +114,21 @@ def limit_links(study, sites, model_seconds, parameter_count=PARAMETER_COUNT):
 
 
 @pytest.mark.parametrize("request_kind", ["approval", "latest_round"])
-def test_request_succeeds_while_a_slow_majority_downloads_the_proposed_model(request_kind):
+@pytest.mark.parametrize(
+    "parameter_count",
+    [
+        LARGE_PARAMETER_COUNT,
+        pytest.param(
+            PARAMETER_COUNT,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="heartbeats fill a link of 1 kB/s"),
+        ),
+    ],
+)
+def test_request_succeeds_while_a_slow_majority_downloads_the_proposed_model(request_kind, parameter_count):
     async def run_scenario(study):
         await wait_for_full_round(study)
         leader = next(site for site in study.sites if site.key == study.checker.state.next_leader)
-        limit_links(study, [site for site in study.sites if site is not leader][1:], 200, LARGE_PARAMETER_COUNT)
+        limit_links(study, [site for site in study.sites if site is not leader][1:], 200, parameter_count)
         await wait_for_phase(study, "proposed", 600)
         await asyncio.sleep(1)
         if request_kind == "approval":
@@ -127,7 +137,7 @@ def test_request_succeeds_while_a_slow_majority_downloads_the_proposed_model(req
             response = await send_request(study, leader, get_latest_round)
         assert response.get("state") not in ("no_quorum", "recovering")
 
-    assert_scenario_passes(run_scenario, 4, 0, LARGE_PARAMETER_COUNT, min_updates=2, round_interval_seconds=30.0)
+    assert_scenario_passes(run_scenario, 4, 0, parameter_count, min_updates=2, round_interval_seconds=30.0)
 
 
 def test_request_that_outlasts_a_slow_download_names_it(monkeypatch):

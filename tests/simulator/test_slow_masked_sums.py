@@ -90,6 +90,15 @@ def test_secure_round_does_without_a_minority_of_slow_disks(monkeypatch, member_
     assert_scenario_passes(run_scenario, member_count, parameter_count=20_000, secure_aggregation=True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no plan replaces the holders of a masked sum")
+def test_secure_round_does_without_the_slow_disks_of_all_holders_of_one_sum(monkeypatch):
+    async def run_scenario(study):
+        delay_saves(monkeypatch, study.sites[1::2])
+        await wait_for_more_rounds(study, 1, timeout_seconds=40)
+
+    assert_scenario_passes(run_scenario, 7, parameter_count=20_000, secure_aggregation=True)
+
+
 def test_list_that_was_decided_without_two_slow_disks_survives_a_power_loss_of_all_members(monkeypatch):
     async def run_scenario(study):
         delay_saves(monkeypatch, study.sites[-2:])
