@@ -68,6 +68,26 @@ def test_audit_of_an_abandoned_study_prescribes_no_change_of_its_ledger(create_c
     assert [step["command"].split()[1:3] for step in result["deletion_steps"]] == [["study", "delete"]]
 
 
+def test_secure_study_cannot_reuse_the_initial_model_of_an_archived_study(create_consortium, tmp_path):
+    consortium = create_consortium(4)
+    member, lost_site, *other_sites = consortium
+    study = consortium.create_study("tumor", [member, lost_site], close_early=True, round_interval_seconds=600)
+    merge_updates(study, study.peers)
+    lost_site.kill()
+    for peer in (member, *other_sites):
+        run_command("member", "remove", peer.path, lost_site.name)
+    wait_until(lambda: "each remaining site runs" in str(member.get_status()["warnings"]), "the advice")
+    run_command("study", "finish", study[0].path)
+    wait_until((study[0].path / "abandoned").exists, "the abandonment")
+    run_command("export", study[0].path, "--round", 0, "--output", model_path := tmp_path / "exported.safetensors")
+    member.stop()
+    study[0].path.rename(tmp_path / "archive")
+    consortium.start([member])
+    arguments = consortium.list_creation_arguments("second", "--model", model_path, secure_aggregation=True)
+    assert "'tumor' has the same initial model" in run_command(*arguments, check=False).stderr
+    consortium.propose_study("second", "--model", model_path)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an abandoned study's accounts are not final")
 def test_abandoned_private_study_has_a_successor(create_consortium):
     pytest.importorskip("dp_accounting")

@@ -364,8 +364,8 @@ class StudyRunner:
 
     async def _run_abandoned_study(self) -> None:
         self._usage.reservation = Reservation()
-        await asyncio.to_thread(mark_abandoned, self.site.path)
         await asyncio.to_thread(self._read_genesis)
+        await asyncio.to_thread(mark_abandoned, self.site.root_path, self.site.path)
         self._error, self.is_checked = None, True
         if (found := self.find_study()) is not None:
             self._is_deleted |= found[0].studies[found[1]].is_deleted

@@ -263,8 +263,14 @@ class StudySupervisor:
             except (SwarmLedgerError, OSError):
                 return [unknown]
             self._related_paths[genesis.model_hash] = cached
-        runners = [self.runners.get(path.name) for path in cached[1] if path.name != genesis.settings.name]
-        return [await runner.describe_related_study() if runner else unknown for runner in runners]
+        related = []
+        for path in (item for item in cached[1] if item.name != genesis.settings.name):
+            if runner := self.runners.get(path.name):
+                related.append(await runner.describe_related_study())
+            else:
+                # An archived study has unknown sites, and gets no further record.
+                related.append(unknown._replace(is_current=path.parent != self.site.studies_path))
+        return related
 
     async def _serve_request(self, source: Key, request: ConsortiumRequest) -> object:
         if isinstance(request, DraftRequest):

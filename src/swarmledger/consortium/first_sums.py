@@ -19,7 +19,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.site.directory import DRAFT_NAME, GENESIS_NAME, SECURE_NAME, Site, read_genesis
 from swarmledger.site.reader import SiteReader
-from swarmledger.site.studies import has_genesis, list_study_paths
+from swarmledger.site.studies import has_genesis, list_archived_paths, list_study_paths
 from swarmledger.text import format_list
 
 
@@ -35,7 +35,7 @@ def list_related_paths(site: Site, templates: Sequence[Genesis]) -> list[Path]:
     """Return the directories of the site's other studies that have the initial model of `templates`."""
     names = {template.settings.name for template in templates}
     model_hashes = {template.model_hash for template in templates}
-    paths = (path for path in list_study_paths(site) if path.name not in names)
+    paths = (path for path in (*list_study_paths(site), *list_archived_paths(site)) if path.name not in names)
     return [path for path in paths if _read_template(path).model_hash in model_hashes]
 
 
@@ -57,7 +57,7 @@ def describe_first_sum(history: History, state: StudyState) -> FirstSum:
 
 
 def read_first_sum(path: Path) -> FirstSum:
-    """The study's peer must not run in this process. The sites of an unfounded or damaged study are unknown."""
+    """The study's peer must not run in this process. An unfounded, damaged or archived one has unknown sites."""
     was_secure = (path / SECURE_NAME).exists()
     if has_genesis(path):
         with contextlib.suppress(SwarmLedgerError), SiteReader(Site(path)) as reader:
@@ -77,7 +77,7 @@ def find_first_sum_keys(related: Sequence[FirstSum], templates: Sequence[Genesis
             "invalid_proposal",
             f"the study {names_by_keys[None]!r} has the same initial model and no merge yet in this site's ledger, and "
             "with secure aggregation both first sums must be from the same sites; wait for that merge, propose both "
-            "studies with one --sweep, or use another initial model",
+            "studies with one --sweep, or use another initial model, which is the only remedy for an archived study",
         )
     if len(names_by_keys) > 1:
         raise RequestError(

@@ -41,6 +41,12 @@ def list_study_paths(site: Site) -> list[Path]:
     return sorted(path.parent for path in site.studies_path.glob(f"*/{directory.CONFIG_NAME}"))
 
 
+def list_archived_paths(site: Site) -> list[Path]:
+    """Return the records of the abandoned studies whose directories are gone. Each has the genesis as its draft."""
+    paths = (path.parent for path in site.path.glob(f"{directory.ABANDONED_STUDIES_NAME}/*/{directory.DRAFT_NAME}"))
+    return sorted(path for path in paths if not (site.studies_path / path.name / directory.CONFIG_NAME).exists())
+
+
 def list_founded_paths(site: Site) -> list[Path]:
     return list(filter(has_genesis, list_study_paths(site)))
 
@@ -170,7 +176,16 @@ def mark_restored(path: Path) -> None:
     write_file(path / directory.RESTORED_NAME, b"", overwrite=True)
 
 
-def mark_abandoned(path: Path) -> None:
+def mark_abandoned(site_path: Path, path: Path) -> None:
+    """The directory `path` may then be archived, so the site keeps what the rule for first sums needs of it."""
+    record_path = site_path / directory.ABANDONED_STUDIES_NAME / path.name
+    if not (record_path / directory.DRAFT_NAME).exists():
+        record_path.mkdir(parents=True, exist_ok=True)
+        for parent_path in (site_path, record_path.parent):
+            sync_directory(parent_path)
+        if (path / directory.SECURE_NAME).exists():
+            write_file(record_path / directory.SECURE_NAME, b"", overwrite=True)
+        write_file(record_path / directory.DRAFT_NAME, (path / directory.GENESIS_NAME).read_bytes(), SECRET_MODE)
     if not (path / directory.ABANDONED_NAME).exists():
         write_file(path / directory.ABANDONED_NAME, b"")
 
