@@ -5,13 +5,13 @@ A model listed ten kinds of loosened, replaced or excused tests. Another model, 
 | # | Weakening | Review | Repair |
 |---|---|---|---|
 | T1 | The fork and the stall after a reboot passed by setting a vote witness. | Already repaired: `simulator/test_open_rollback_limits.py` has both with the default settings, as strict xfail tests. | None |
-| T2 | Neither the checker nor the simulator ran a secure sweep. | The stall after a founder's departure was fixed and tested, but both still avoided the sweep. | Half of the simulator's sweeps are secure, with `min_first_updates`; seeds 0 to 29 propose nine. The checker creates one with its idle and diverging trainers, and requires every founder in its first merge. |
+| T2 | Neither the checker nor the simulator ran a secure sweep. | The stall after a founder's departure was fixed and tested, but both still avoided the sweep. | Half of the simulator's sweeps are secure, with `min_first_updates`; seeds 0 to 29 propose nine. The checker creates one with its idle and diverging trainers, and requires every founder in its first merge. A run with `--studies 2 --study secure_aggregation=true` and six faults passed. CI has no such run yet. |
 | T3 | Five xfail tests were deleted or made to pass. | Already restored as strict xfail tests: the switch to secure sums and the undeclared decay (`peer/test_open_exposed_matrices.py`), the original of a copy (`simulator/test_open_rollback_limits.py`) and the unreadable sector (`storage/test_open_damage_limits.py`). An explicit `max_epochs=1000` works, and has a passing test. | None |
 | T4 | Three tests accepted a field, a label or `seeds`. | Already repaired. Each limit has a line in the README and a strict xfail test: `ledger/test_open_ledger_rules.py`, `faults/test_open_score_reads.py` and `simulator/test_open_rollback_limits.py`. | None |
 | T5 | The simultaneous failures passed only with some seeds. | 3 of 44 runs failed. | [The planner is fixed](bug-simultaneous-failures-cost-several-lists.md), and the tests run seeds 0 to 20. |
 | T6 | Any `wrong_values` fault excused a second update. | A fault excused 2 plain or 13 masked updates, even if no bit had flipped. | The checker records when each flip happened. A withdrawal needs its own flip of a suitable buffer, between its submission and the second answer. |
 | T7 | A removal's test waited 3 s for a warning, and the checker stopped a site that was still `leaving`. | The wait is right, because the count of the copies travels with heartbeats. | The test runs five seeds, and the holder must reach `removed` also after an accepted loss. The checker requires `removed` before it stops a former member, unless that has lost its disk. `combined_changes` still stops it at once, which is its fault. |
-| T8 | The consortium ran three chosen seeds, and a test disabled `_check_readiness`. | That patch is gone since the approvals became commands. | CI runs seeds 0 to 29. |
+| T8 | The consortium ran three chosen seeds, and a test disabled `_check_readiness`. | That patch is gone since the approvals became commands. | CI runs seeds 0 to 29. Of seeds 30 to 89, only 50 failed, on the simulator's own list of excluded keys, which 9b4b21a5 has corrected. |
 | T9 | Tests of scores vanished with their protocol, and the wait before a change of the members had no model. | See the table below. | `spec/handover.pml` is safe in 1.4 and 1.0 million states, and each of its four rules has a counterexample. It has no lost disks. One test is new. |
 | T10 | Three leak scripts were excused, and others failed. | See below. | `simulator/test_secure_mode_requests.py`, `merge/test_trained_scales.py`, and tests of the launcher's DeepSpeed and of the compose file's user name |
 
