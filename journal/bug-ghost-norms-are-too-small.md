@@ -14,6 +14,6 @@
 - **Fix:** `torch/private_layers.py` refuses these calls, and embeddings with `scale_grad_by_freq`, which mixes the records. Ghost clipping needs Opacus 1.5.4. The other modes clip the gradients that they add up, so they accept these layers.
 - **Rejected:** comparing the sum of the per-sample gradients with the real gradient. That needs a tolerance for 16-bit types, so it would pass until the record arrives that it should have clipped.
 - **Cost:** three hooks for each layer with ghost clipping. The forward passes of small ViT, BERT, Llama and LoRA models raise no refusal.
-- **Siblings,** found by a second such tester: a global hook, a hook with `prepend=True`, a hook on a unit of FSDP, and a `forward` that is replaced on an instance all passed. The first record of the output now precedes every other hook, and FSDP's hook may only cast it. A replaced `forward` must return the values of its class's, which costs that layer a second forward pass.
+- **Siblings,** found by a second such tester: a global hook, a hook with `prepend=True`, a hook on a unit of FSDP, and a `forward` that is replaced on an instance all passed. The first record of the output now precedes every other hook, and FSDP's hook may only cast it. A replaced `forward` must return the values of its class's, which costs that layer a second forward pass. In a custom layer it must also be a bound method, because Opacus differentiates a copy of the layer. A container whose own parameters are frozen was refused wrongly, and is no longer checked.
 - **Open:** a hook or a replaced `forward` that changes only a gradient. No fix was tried.
 - **Tests:** `tests/client/test_private_layers.py`

@@ -56,10 +56,17 @@ def create_globally_hooked_layer(hook):
     return Network(nn.Linear(4, 4), call_layer)
 
 
-def create_patched_layer(change_output):
-    layer = nn.Linear(4, 4)
-    layer.forward = lambda inputs: change_output(nn.Linear.forward(layer, inputs))
+def create_patched_layer(change_output, is_custom=False):
+    layer = Gate() if is_custom else nn.Linear(4, 4)
+    layer.forward = lambda inputs: change_output(type(layer).forward(layer, inputs))
     return Network(layer, lambda layer, inputs: layer(inputs))
+
+
+def create_hooked_container():
+    network = create_hooked_layer(lambda output: 4 * output)
+    network.layer = nn.Sequential(network.layer)
+    network.layer.table = nn.Parameter(torch.zeros(1), requires_grad=False)
+    return network
 
 
 def create_custom_convolution():
@@ -81,6 +88,8 @@ CASES = {
     "global-reading-hook": (lambda: create_globally_hooked_layer(lambda output: None), None),
     "scaling-forward": (lambda: create_patched_layer(lambda output: 4 * output), "replaced forward"),
     "wrapping-forward": (lambda: create_patched_layer(lambda output: output), None),
+    "custom-forward": (lambda: create_patched_layer(lambda output: output, is_custom=True), "replaced forward"),
+    "container-hook": (create_hooked_container, None),
     "nested-reflection": (create_custom_convolution, None),
     "reflection": (lambda: create_convolution(1, "reflect"), "padding_mode='reflect'"),
     "same-circular": (lambda: create_convolution("same", "circular"), "padding_mode='circular'"),

@@ -64,7 +64,7 @@ class _LayerWatcher:
             self._outputs.append((output, output._version))
             if _has_replaced_forward(layer, arguments, output):
                 self._problems.add(
-                    f"{self._subject} with a replaced forward that changes its output, because ghost clipping computes "
+                    f"{self._subject} with a replaced forward, because ghost clipping computes "
                     "the norms for the forward of its class; change the output in the calling module instead"
                 )
 
@@ -79,7 +79,8 @@ class _LayerWatcher:
 
 
 def _is_trained(layer: torch.nn.Module) -> bool:
-    return layer.training and torch.is_grad_enabled() and any(item.requires_grad for item in layer.parameters())
+    parameters = layer.parameters(recurse=_is_custom_layer(layer))
+    return layer.training and torch.is_grad_enabled() and any(item.requires_grad for item in parameters)
 
 
 def _is_kept(layer: torch.nn.Module, value: torch.Tensor, output: object) -> bool:
@@ -90,9 +91,11 @@ def _is_kept(layer: torch.nn.Module, value: torch.Tensor, output: object) -> boo
 
 
 def _has_replaced_forward(layer: torch.nn.Module, arguments: Sequence[Any], output: torch.Tensor) -> bool:
-    """A wrapper that only logs is valid. Opacus differentiates the replaced `forward` of a custom layer."""
-    if "forward" not in vars(layer) or _is_custom_layer(layer):
+    """A wrapper that only logs is valid, unless Opacus's copy of a custom layer would call the original through it."""
+    if "forward" not in vars(layer):
         return False
+    if _is_custom_layer(layer) and getattr(layer.forward, "__self__", None) is not layer:
+        return True
     with torch.no_grad():
         return not _are_equal(type(layer).forward(layer, *arguments), output)
 
