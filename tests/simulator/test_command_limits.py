@@ -35,7 +35,10 @@ async def withdraw_approvals(peer):
     await peer.commands.submit_command(lambda _: ChangeApprovals())
 
 
-def test_scores_do_not_end_a_paused_round():
+def test_scores_do_not_end_a_paused_round(monkeypatch):
+    """In format 5, that entry would use up one of `max_rounds`."""
+    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", 5)
+
     async def run_scenario(study):
         tuning.MAX_ROUND_COMMAND_BYTES, study.is_healed = 2000, True
         await asyncio.sleep(5)
@@ -46,6 +49,20 @@ def test_scores_do_not_end_a_paused_round():
         assert await send_score(study, study.sites[0]) != REFUSAL
         await wait_until(study, lambda: study.checker.state.is_finished, "the finish")
         assert study.checker.entries[2].updates
+
+    assert_scenario_passes(run_scenario, 3, start_paused=True, max_rounds=2)
+
+
+def test_scores_end_paused_rounds_and_use_up_none():
+    async def run_scenario(study):
+        tuning.MAX_ROUND_COMMAND_BYTES, study.is_healed = 2000, True
+        await asyncio.sleep(5)
+        for _ in range(40):
+            assert await send_score(study, study.sites[0]) != REFUSAL
+        assert study.checker.state.round >= 2 and not study.checker.state.is_finished
+        await apply_change(study, SetLifecycle("resume"))
+        await wait_until(study, lambda: study.checker.state.is_finished, "the finish")
+        assert sum(bool(entry.updates) for entry in study.checker.entries.values()) == 2
 
     assert_scenario_passes(run_scenario, 3, start_paused=True, max_rounds=2)
 
@@ -112,7 +129,10 @@ def test_limit_of_a_finished_study_blocks_no_approval_address_or_new_disk(name, 
     assert_scenario_passes(run_scenario, 3, max_rounds=1)
 
 
-def test_each_site_has_its_own_budget_beyond_the_limit_and_reservations_get_half():
+def test_each_site_has_its_own_budget_beyond_the_limit_and_reservations_get_half(monkeypatch):
+    """In format 6, the full log would end the paused round, which renews the budgets."""
+    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", 5)
+
     async def run_scenario(study):
         tuning.MAX_ROUND_COMMAND_BYTES, tuning.CONTROL_COMMAND_BYTES = 0, 3 * 1000
         await asyncio.sleep(5)

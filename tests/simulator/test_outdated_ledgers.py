@@ -288,14 +288,15 @@ def test_readmitted_site_does_not_stay_removed_after_all_members_that_it_knows_w
             await apply_change(study, ReplaceMember(founder.name, founder.key, joiner.member))
             await wait_until(study, lambda site=founder: get_peer_state(site.peer) == "removed", "the replacement")
             study.retire_site(founder)
-        readmission = asyncio.ensure_future(apply_change(study, AddMember(leaver.member)))
         if not has_seed:
             leaver.seeds = ()
             study.start_site(leaver)
             await asyncio.sleep(60)
             assert "`seeds`" in list_warnings(leaver)["members_unknown"]
             leaver.stop_process(loses_power=False)
-        leaver.seeds = (joiners[0].member.address,)
+        # Without a seed, the members dial the site once they have approved its readmission.
+        readmission = asyncio.ensure_future(apply_change(study, AddMember(leaver.member)))
+        leaver.seeds = (joiners[0].member.address,) * has_seed
         study.start_site(leaver)
         await asyncio.sleep(60)
         assert get_peer_state(leaver.peer) != "removed"

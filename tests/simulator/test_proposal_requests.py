@@ -314,7 +314,11 @@ def test_returning_member_serves_nothing_to_a_withdrawn_joiner():
     assert_scenario_passes(run_scenario, 3, joiner_count=1)
 
 
-def test_revert_replaces_the_merge_of_the_last_round():
+@pytest.mark.parametrize(("format_version", "final_round"), [(5, 4), (6, 5)])
+def test_revert_replaces_the_merge_of_the_last_round(monkeypatch, format_version, final_round):
+    """In format 6, the revert does not count, so the last round is trained from its model."""
+    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", format_version)
+
     async def run_scenario(study):
         await wait_until(study, lambda: study.checker.state.round == 3, "round 3")
         revert = create_revert(study, 1)
@@ -326,7 +330,8 @@ def test_revert_replaces_the_merge_of_the_last_round():
         assert list_states(await propose_at_sites(study, study.sites[:2], revert)) == ["pending", "approved"]
         del builder._build_entry
         await wait_until(study, lambda: study.checker.state.is_finished, "the finish")
-        assert study.checker.state.model_hash == revert.model_hash
+        assert study.checker.entries[4].model_hash == revert.model_hash
+        assert study.checker.state.round == final_round
 
     assert_scenario_passes(run_scenario, 3, max_rounds=4)
 
