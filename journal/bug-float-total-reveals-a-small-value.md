@@ -15,6 +15,18 @@
 | Dither of half a spacing | Whole totals can become fractional. An eighth keeps them: values of one sign get less than a quarter of the total's spacing together. |
 | Dither for every value | -3.0 + 2.0 + 1.0 would not be 0. So values of up to 24 significant bits stay exact. |
 
+## The dither made whole totals fractional
+
+- **Found by** a model acting as tester of this fix.
+- **Symptom:** on three peers, -81234567.0 + 91234567.0 + 5.0 was 10000005.000000004. Sums of CT intensities have both signs.
+- **Cause:** the dither follows each value's spacing, which exceeds the total's after a cancellation.
+- **Fix:** a fraction flag for each float array. If no site has a fraction, the ledger rounds the totals to whole numbers, which removes the dither.
+- **Rejected:** no dither for whole values, which reveals the 1e-6 beside 1e12 and 2e12 again. A flag for each value, which lowers the number of floats that a statistic holds. A flag of 0 or 1, whose total counts the sites with a fraction.
+- **Cost:** 16 bytes for each float array. The ledger shows whether any site has a fraction in it, which the total nearly always shows too.
+- **Tests:** `test_whole_values_of_both_signs_have_their_exact_total` and `test_real_peers_get_the_exact_total_of_whole_floats_of_both_signs`.
+
 ## What stays open
+
+Fractions and values above 2^54 still cancel inexactly: 0.1 - 0.1 + 0 gave -2e-18. The sum must have the dither of 0.1 unless another site submits -0.1, and no site knows that when it sends its only payload. Dither that is an odd function of the value would cancel, but needs a key that all contributors share, and so hides nothing from them. `test_total_of_cancelling_values_is_their_exact_sum` is the expected failure.
 
 If the larger values are whole numbers or float32, the rounded total itself has digits that only the small site supplies. Hiding them takes noise of the size of those values' last digit, which makes exact counts and sums wrong: the peer cannot tell a float32 sum from an exact count. `test_total_of_float32_values_does_not_reveal_a_small_value` is the expected failure.

@@ -168,3 +168,17 @@ def test_offline_commands_label_scores_unless_the_directorys_peer_has_caught_up(
     peer.start()
     put_score(peer, 0.1)
     assert list_labels(copy_path) == {True}
+
+
+def test_report_of_a_partitioned_site_has_a_note(create_study):
+    cluster = create_study(3, start=False, has_proxy=True, round_interval_seconds=600)
+    cluster.start()
+    put_score(cluster[0], 0.99)
+    wait_until(lambda: list_scores(cluster[2]) == [0.99], "the first score at the third site")
+    wait_until(lambda: not run_json_command("report", cluster[2].path)["notes"], "a report without a note")
+    cluster.proxy.partition([2], [0, 1])
+    put_score(cluster[0], 0.1)
+    cluster[2].wait_for_state("no_quorum")
+    report = run_json_command("report", cluster[2].path)
+    assert 0.99 in [item["value"] for item in report["scores"]]
+    assert any("may be outdated" in note for note in report["notes"])

@@ -7,18 +7,28 @@ import unicodedata
 import pytest
 from msgspec.structs import replace
 
+from swarmledger import Client
+from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.studies import apply_study_operation
 from swarmledger.ledger.commands.study_records import ProposeStudies
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.members import check_member, normalize_name, split_address
 from swarmledger.ledger.names import is_normalized, is_printable
-from swarmledger.ledger.statistics import ArraySpec, ArrayValues, check_layout, check_name, create_layout
+from swarmledger.ledger.statistics import ArraySpec, check_layout, check_name
 from tests.ledger.builders import Study
 from tests.ledger.test_published_models import PUBLICATION
+from tests.support.cluster import run_command, run_json_command, wait_until
 
 UNICODE_15_CHARACTER = "\U0001fa77"
 UNASSIGNED_CHARACTER = "\U00050000"
+# It accepts UNASSIGNED_CHARACTER in a request, as a Python with a later Unicode version would.
+LATER_PYTHON_COMMAND = (
+    sys.executable,
+    "-c",
+    "from swarmledger.ledger import statistics; statistics.check_name = statistics.check_recorded_name; "
+    "import swarmledger.__main__",
+)
 
 
 @pytest.mark.parametrize("character", [UNICODE_15_CHARACTER, UNASSIGNED_CHARACTER])
@@ -35,8 +45,28 @@ def test_name_that_a_later_python_commits_is_valid_under_every_python(character)
 def test_request_refuses_what_this_interpreter_cannot_print(character):
     with pytest.raises(LedgerError, match="printable text"):
         check_name("a name", character)
-    with pytest.raises(LedgerError, match="printable text"):
-        create_layout({character: ArrayValues("int64", [1])})
+
+
+@pytest.mark.slow
+def test_site_uses_the_names_that_a_later_python_has_committed(create_cluster):
+    cluster, name = create_cluster(3, start=False, start_paused=True), f"a{UNASSIGNED_CHARACTER}"
+    cluster[0].command = LATER_PYTHON_COMMAND
+    cluster.start()
+    clients = [Client(peer.path) for peer in cluster]
+    for character in (UNASSIGNED_CHARACTER, "\u2066"):
+        for statistic_name, array_name in ((character, "a"), ("a", character)):
+            with pytest.raises(RequestError, match="printable text"):
+                clients[1].submit_statistics(statistic_name, {array_name: 1})
+    options = cluster.model_path, "--name", name, "--all-tensors"
+    assert "printable text" in run_command("model", "publish", cluster[1].path, *options, check=False).stderr
+    run_command("model", "publish", cluster[0].path, *options)
+    clients[0].submit_statistics(name, {name: 1})
+    for peer, client in zip(cluster[1:], clients[1:], strict=True):
+        wait_until(lambda peer=peer: run_json_command("statistics", "list", peer.path)["statistics"], "the definition")
+        client.submit_statistics(name, {name: 1})
+    assert clients[1].get_statistics(name)[name] == 3
+    assert clients[1].get_published_weights(name)
+    clients[1].submit_published_evaluation(name, {"auc": 0.5}, 10)
 
 
 @pytest.mark.parametrize("character", ["\n", "\x1b", "\x85", "\xa0", "\u200b", "\u2028", "\u202e", "\ue000"])

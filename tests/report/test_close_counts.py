@@ -60,3 +60,20 @@ def test_each_format_labels_a_rounded_array():
     assert report.statistics[0].rounded_arrays == ["counts"] and "Rounded to multiples of 10" in report.notes[-1]
     assert [(row.field, row.value) for row in iterate_rows(report) if row.section == "rounding"] == [("counts", 10)]
     assert b"counts, rounded to multiples of 10" in (page := render_page(report)) and b">522<" not in page
+
+
+@pytest.mark.parametrize(
+    ("arrays", "expected_changes"),
+    [
+        ({"size": 1041, "sexes": [525, 516], "ages": [45, 120, 309, 307, 260]}, {}),
+        ({"size": 1041, "table": [[263, 262], [260, 256]]}, {}),
+        # A stage may be a subset of a sex, and two arrays of nested counts have equal totals too.
+        ({"size": 1041, "sexes": [525, 516], "stages": [522, 219, 300]}, {"stages": [520, 220, 300]}),
+        (
+            {"flow": [522, 519], "by_sex": [[322, 321], [200, 198]]},
+            {"flow": [520] * 2, "by_sex": [[320] * 2, [200] * 2]},
+        ),
+    ],
+)
+def test_cells_that_add_up_to_a_scalar_count_are_not_compared_with_each_other(arrays, expected_changes):
+    assert hide_arrays(**arrays) == arrays | expected_changes

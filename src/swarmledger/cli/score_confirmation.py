@@ -10,8 +10,8 @@ from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.last_vote import is_original_directory
 
 OUTDATED_SCORES_NOTE = (
-    "The scores may be outdated, because no running peer of this directory has caught up with a majority of the "
-    "members. Repeat the command while they are online."
+    "The scores may be outdated, because no running peer of this directory is up to date with a majority of the "
+    "members. Unless the study is deleted or abandoned, repeat the command while they are online."
 )
 
 # The request resumes a suspended study, whose peer must then reach the other members.
@@ -21,19 +21,27 @@ _POLL_SECONDS = 0.1
 
 
 def are_scores_confirmed(site: Site) -> bool:
-    """Return the API's `is_confirmed`. Call it before reading the disk, which then has what the peer had."""
+    """Call it before reading the disk, which then has what the peer had."""
     deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
     with contextlib.suppress(SwarmLedgerError, OSError):
         # A copy has the address and the token of the original's peer.
         if not is_original_directory(LocalDisk(site.data_path, read_only=True)):
             return False
         connection = ApiConnection.from_site(site.path).limit_timeouts(_REQUEST_TIMEOUT_SECONDS)
-        while not connection.request_json("GET", "/v1/rounds/0/evaluations").get("is_confirmed"):
+        while not _is_peer_current(connection):
             if time.monotonic() > deadline:
                 return False
             time.sleep(_POLL_SECONDS)
         return True
     return False
+
+
+def _is_peer_current(connection: ApiConnection) -> bool:
+    """`is_confirmed` stays true after the loss of the majority, which may then record further scores."""
+    if not connection.request_json("GET", "/v1/rounds/0/evaluations").get("is_confirmed"):
+        return False
+    margin = connection.request_json("GET", "/v1/status")["quorum_margin"]
+    return margin is None or margin >= 0
 
 
 def create_outdated_field(is_confirmed: bool) -> dict[str, bool]:

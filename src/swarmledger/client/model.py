@@ -17,7 +17,7 @@ from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.client.readers import FileReader, ModelReader, StreamReader, UnusableFileError
 from swarmledger.client.retry import logger
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.ledger.statistics import check_name
+from swarmledger.ledger.statistics import check_recorded_name
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError, compute_tensor_size, describe_tensor
 
@@ -101,7 +101,7 @@ def download_model(
 
 
 def format_model_path(name: str) -> str:
-    check_name("a model's name", name)
+    check_recorded_name("a model's name", name)
     return f"/v1/models/{quote(name, safe='')}"
 
 

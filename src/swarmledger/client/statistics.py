@@ -14,7 +14,7 @@ from swarmledger.client.http import DEFAULT_TIMEOUT_SECONDS, ApiConnection, Http
 from swarmledger.client.retry import Backoff
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.statistics import ArraySpec, ArrayValues, check_layout, check_name, encode_arrays
+from swarmledger.ledger.statistics import ArraySpec, ArrayValues, check_layout, check_recorded_name, encode_arrays
 
 _LONG_POLL_SECONDS = 5.0
 
@@ -26,7 +26,7 @@ def create_submission(name: str, arrays: Mapping[str, ArrayLike], members: Itera
     if isinstance(members, str):
         raise TypeError(f"members must be a list of member names, got the str {members!r}")
     try:
-        check_name("a statistic's name", name)
+        check_recorded_name("a statistic's name", name)
         converted = {key: _convert_array(key, arrays[key]) for key in sorted(arrays)}
         layout = tuple(
             ArraySpec(key, "float64" if array.dtype.kind == "f" else "int64", array.shape)

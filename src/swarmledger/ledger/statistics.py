@@ -3,6 +3,9 @@
 A site's values are the lanes of one integer. A lane holds its value in units of the type's smallest step, plus a bias
 that makes it non-negative. No value may exceed the type's maximum divided by the number of contributors, so no total
 overflows its lane or its type. The integer is multiplied by a prime, so a total with a remainder shows a fault.
+
+From format 6 on, floats have dither. Each float array then ends with a fraction flag, a lane whose total says only
+whether any site has a value that is not whole. If none has, rounding to whole numbers removes the dither.
 """
 
 import hashlib
@@ -30,6 +33,10 @@ _CHECK_BYTES = 8
 _DITHER_SHIFT = 3
 # A shorter value, such as a count or a float32, stays exact, so that it cancels exactly.
 _MIN_DITHERED_BIT_COUNT = 25
+# A site's flag is random, so the total does not count the sites with a fraction. Its lower half is 0 without one.
+_FLAG_BYTES = 16
+_FLAG_RANDOM_BYTES = 14
+_FLAG_MODULUS = 2**56
 
 Dtype = Literal["int64", "float64"]
 
@@ -51,6 +58,7 @@ class ArraySpec(Record, frozen=True):
     name: str
     dtype: Dtype
     shape: tuple[int, ...]
+    has_fraction_flag: bool = False
 
     @property
     def size(self) -> int:
@@ -73,7 +81,7 @@ class ArrayValues(msgspec.Struct, forbid_unknown_fields=True):
 
 
 def check_name(subject: str, name: str) -> None:
-    """Check a request's name. It is stricter than the ledger's rule, because it follows this interpreter's Unicode."""
+    """Check a new name. It is stricter than the ledger's rule, because it follows this interpreter's Unicode."""
     check_recorded_name(subject, name, str.isprintable)
 
 
@@ -101,10 +109,13 @@ def create_layout(arrays: Mapping[str, ArrayValues]) -> Layout:
     )
     check_layout(layout)
     for spec in layout:
-        check_name("an array's name", spec.name)
         if (value_count := len(arrays[spec.name].values)) != spec.size:
             raise LedgerError(f"the array {spec.name!r} is {spec.describe()}, but has {value_count} values")
     return layout
+
+
+def add_fraction_flags(layout: Layout) -> Layout:
+    return tuple(msgspec.structs.replace(spec, has_fraction_flag=spec.dtype == "float64") for spec in layout)
 
 
 def check_layout(layout: Layout, contributor_count: int = 1) -> None:
@@ -120,7 +131,7 @@ def check_layout(layout: Layout, contributor_count: int = 1) -> None:
                 f"{MAX_DIMENSION_COUNT} dimensions, each of at least 1"
             )
     max_bytes = min(MAX_SITE_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES // contributor_count)
-    if (byte_count := count_payload_bytes(layout) - _CHECK_BYTES) > max_bytes:
+    if (byte_count := _count_value_bytes(layout)) > max_bytes:
         costs = " and ".join(f"{lane.byte_count} per {dtype} value" for dtype, lane in _LANE_FORMATS.items())
         scope = f" with {contributor_count} contributors" if max_bytes < MAX_SITE_PAYLOAD_BYTES else ""
         raise LedgerError(
@@ -130,7 +141,11 @@ def check_layout(layout: Layout, contributor_count: int = 1) -> None:
 
 
 def count_payload_bytes(layout: Layout) -> int:
-    return _CHECK_BYTES + sum(spec.size * _LANE_FORMATS[spec.dtype].byte_count for spec in layout)
+    return _CHECK_BYTES + _count_value_bytes(layout) + _FLAG_BYTES * sum(spec.has_fraction_flag for spec in layout)
+
+
+def _count_value_bytes(layout: Layout) -> int:
+    return sum(spec.size * _LANE_FORMATS[spec.dtype].byte_count for spec in layout)
 
 
 def encode_arrays(
@@ -156,6 +171,8 @@ def encode_arrays(
             if dither_seed is not None and spec.dtype == "float64":
                 units = max(-bias, min(bias, units + _derive_dither(units, dither_seed + len(lanes).to_bytes(4))))
             lanes.append((units + bias).to_bytes(lane_format.byte_count))
+        if spec.has_fraction_flag:
+            lanes.append(_create_fraction_flag(arrays[spec.name].values, (dither_seed or b"") + len(lanes).to_bytes(4)))
     return (int.from_bytes(b"".join(lanes)) * _CHECK_PRIME).to_bytes(count_payload_bytes(layout))
 
 
@@ -177,6 +194,10 @@ def decode_total(layout: Layout, payload_sum: bytes, contributor_count: int) -> 
         units = [int.from_bytes(lanes[index : index + width]) - bias for index in range(start, offset, width)]
         if max(units) > bias:
             return None
+        if spec.has_fraction_flag:
+            start, offset, one = offset, offset + _FLAG_BYTES, lane_format.units_per_one
+            if int.from_bytes(lanes[start:offset]) % _FLAG_MODULUS == 0:
+                units = [(item + one // 2) // one * one for item in units]
         parts.append(struct.pack(_get_struct_format(spec), *(_convert_units(spec.dtype, item) for item in units)))
     return b"".join(parts)
 
@@ -197,6 +218,12 @@ def _derive_dither(units: int, seed: bytes) -> int:
         return 0
     random_bits = int.from_bytes(hashlib.shake_256(seed).digest(bit_count // 8 + 1))
     return random_bits % (2 << bit_count) - (1 << bit_count)
+
+
+def _create_fraction_flag(values: Iterable[float], seed: bytes) -> bytes:
+    flag = int.from_bytes(hashlib.shake_256(seed).digest(_FLAG_RANDOM_BYTES))
+    has_fraction = any(value != int(value) for value in values)
+    return (flag if has_fraction else flag - flag % _FLAG_MODULUS).to_bytes(_FLAG_BYTES)
 
 
 def _convert_units(dtype: Dtype, units: int) -> int | float:

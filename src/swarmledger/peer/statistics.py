@@ -29,7 +29,14 @@ from swarmledger.ledger.commands.statistics import (
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.members import MemberSet, normalize_name
 from swarmledger.ledger.signing import Key
-from swarmledger.ledger.statistics import ArrayValues, Layout, check_name, create_layout
+from swarmledger.ledger.statistics import (
+    ArrayValues,
+    Layout,
+    add_fraction_flags,
+    check_name,
+    check_recorded_name,
+    create_layout,
+)
 from swarmledger.masking.statistics import compute_digest, create_payload, mask_payload
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.privacy import refuse_unnoised_values
@@ -55,7 +62,7 @@ async def submit_statistics(
     refuse_unnoised_values(peer, "statistics")
     names = None if member_names is None else set(map(normalize_name, member_names))
     try:
-        check_name("a statistic's name", name)
+        check_recorded_name("a statistic's name", name)
         layout = create_layout(arrays)
         require_recovery(peer)
         await wait_for_leader_log(peer)
@@ -93,6 +100,10 @@ async def _create_operation(
     require_membership(peer)
     state, definition = peer.history.state, None
     if (statistic := _find_committed_statistic(peer, name)) is None:
+        check_name("a statistic's name", name)
+        for spec in layout:
+            check_name("an array's name", spec.name)
+        layout = add_fraction_flags(layout) if state.rules.dithers_floats else layout
         selection = b"" if member_names is None else _select_members(state.members, member_names)
         definition = Definition(layout, peer.runtime.create_token(SALT_SIZE), hash_value(state.members.keys), selection)
         statistic = create_statistic(state, state.command_state.statistics, name, definition)

@@ -6,6 +6,7 @@ the choice would reveal. Arrays that may describe the same categories hide the s
 
 The difference of two counts may be a count too, such as that of a cohort and its subset. If it is small, one is hidden.
 Two cells at different positions are often close by chance, as in any histogram, so their array is rounded instead.
+The cells of a partition, an array whose total is a scalar count, are disjoint, so their differences count nothing.
 """
 
 import bisect
@@ -122,11 +123,13 @@ def hide_small_counts(tables: Sequence[PooledStatistic], min_count: int) -> set[
         for (table, name), item in zip(arrays, values, strict=True):
             hidden_values.update(item[is_hidden].tolist())
             table.sums[name] = np.where(is_hidden, np.array(None), item.astype(object)).tolist()
-    return hidden_values | _round_close_counts(tables, min_count)
+    scalars = {_sum_counts(item) for item in counts.values() if item.size == 1}
+    partitions = {key for key, item in counts.items() if _sum_counts(item) in scalars}
+    return hidden_values | _round_close_counts(tables, partitions, min_count)
 
 
-def _round_close_counts(tables: Sequence[PooledStatistic], min_count: int) -> set[float]:
-    """Round each array with a small difference within itself, or from an exact array with no more cells.
+def _round_close_counts(tables: Sequence[PooledStatistic], partitions: set[_ArrayKey], min_count: int) -> set[float]:
+    """Round each array with a small difference from an exact array with no more cells, or within a non-partition.
 
     Return those cells' values. The whole array is rounded, because its total and its other cells would give them.
     """
@@ -136,7 +139,8 @@ def _round_close_counts(tables: Sequence[PooledStatistic], min_count: int) -> se
         values, cells = np.array(table.sums[name], object), _get_shown_cells(table, name)
         counts = [_Count(value, values.shape, index) for index, value in cells.items()]
         all_counts = sorted(exact_counts + counts)
-        if close_counts := [count for count in counts if _has_close_count(count, all_counts, min_count)]:
+        compared_counts = exact_counts if (table.name, name) in partitions else all_counts
+        if close_counts := [count for count in counts if _has_close_count(count, compared_counts, min_count)]:
             close_values.update(count.value for count in close_counts)
             for index, value in cells.items():
                 values.flat[index] = (value + min_count // 2) // min_count * min_count

@@ -66,6 +66,8 @@ def create_statistic(context: CommandContext, statistics: Statistics, name: str,
             f"min_updates; got {count}"
         )
     check_layout(definition.layout, count)
+    if not context.rules.dithers_floats and any(spec.has_fraction_flag for spec in definition.layout):
+        raise LedgerError("an array with a fraction flag needs ledger format 6")
     statistic = Statistic(
         name,
         definition,
