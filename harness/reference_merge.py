@@ -84,7 +84,8 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
     is_quantized = entry.get("compression", "lossless") != "lossless" and ndim >= 2
     origin, group_sums = base.astype(np.float64), dict[int, Any]()
     is_unchanged, is_negative = np.ones(base.size, bool), np.zeros(base.size, bool)
-    is_pruned = np.full(base.size, is_quantized and entry.get("format_version", 2) >= 6)
+    marks_zeros = is_quantized and entry.get("format_version", 2) >= 6
+    is_pruned, min_zero_count = np.full(base.size, marks_zeros), 2 if base.itemsize == 2 else 1
     blocks = (position % BLOCK_SIZE + np.arange(base.size)) // BLOCK_SIZE
     for fields, update in zip(entry["updates"], updates, strict=True):
         value, weight = update.astype(np.float64), float(fields["sample_count"])
@@ -95,11 +96,14 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
             weight *= step_scale
         elif step_scale < 1:
             value = (origin + (value - origin) * step_scale).clip(-limit, limit)
-        is_unchanged &= view_bits(update) == view_bits(base) if is_quantized else value == origin
+        is_kept = view_bits(update) == view_bits(base) if is_quantized else value == origin
+        if marks_zeros and entry["compression"] == "int2":
+            is_kept |= (update == 0) & (base == 0) & (np.bincount(blocks, update == 0)[blocks] >= min_zero_count)
+        is_unchanged &= is_kept
         is_negative |= (update < 0) | (step_scale < 1) & (base < 0)
         if is_pruned.any():
             is_new_zero = (update == 0) & (base != 0) & (step_scale == 1)
-            is_pruned &= is_new_zero & (np.bincount(blocks, is_new_zero)[blocks] >= (2 if base.itemsize == 2 else 1))
+            is_pruned &= is_new_zero & (np.bincount(blocks, is_new_zero)[blocks] >= min_zero_count)
         group_sums[fields["group"]] = group_sums.get(fields["group"], 0.0) + weight * value
     total_sample_count = sum(fields["sample_count"] for fields in entry["updates"])
     mean: Any = sum(group_sums[group] for group in sorted(group_sums)) / total_sample_count

@@ -26,10 +26,31 @@ def test_weights_that_every_site_prunes_become_zero(encoding, dtype_name):
 
 
 @pytest.mark.parametrize("dtype_name", FLOAT_NAMES)
+@pytest.mark.parametrize("encoding", ["int8", "int2"])
+def test_zeros_of_either_sign_remain_while_other_zeros_are_trained_again(encoding, dtype_name):
+    generator = np.random.default_rng(0)
+    was_kept, is_kept = generator.random((2, *SHAPE)) < 0.5
+    values = was_kept * generator.normal(size=SHAPE)
+    base, *updates = create_models(dtype_name, values, lambda: is_kept * (values + generator.normal(0, 0.1, SHAPE)))
+    merged = merge_updates(encoding, base, updates)["w"]
+    assert not merged[~is_kept].any() and np.mean(merged[is_kept] != 0) > 0.9
+
+
+@pytest.mark.parametrize("dtype_name", FLOAT_NAMES)
 def test_sparse_masks_merge_like_the_reference_also_with_narrow_updates(dtype_name):
     (base, *updates), is_kept = create_pruned_models(dtype_name, pruned_fraction=0.01)
     merge_updates("int8", base, updates)
     merged = run_round("int8", base, updates, widths=[3], format_version=6)[1]["w"]
+    assert np.mean(merged[~is_kept] == 0) >= (1 if merged.itemsize > 2 else 0.5)
+
+
+@pytest.mark.parametrize("dtype_name", FLOAT_NAMES)
+def test_sparse_zeros_that_change_their_sign_merge_like_the_reference(dtype_name):
+    generator = np.random.default_rng(0)
+    was_kept = generator.random(SHAPE) > 0.02
+    values, is_kept = was_kept * generator.normal(size=SHAPE), was_kept | (generator.random(SHAPE) < 0.5)
+    base, *updates = create_models(dtype_name, values, lambda: is_kept * (values + generator.normal(0, 0.1, SHAPE)))
+    merged = merge_updates("int2", base, updates)["w"]
     assert np.mean(merged[~is_kept] == 0) >= (1 if merged.itemsize > 2 else 0.5)
 
 

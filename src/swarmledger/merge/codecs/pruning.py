@@ -59,8 +59,12 @@ class PruningCodec(QuantizedCodec):
     def create_encoding_steps(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
     ) -> Steps[tuple[Buffer, float]]:
+        runs = self._quantizations[index] if self._marks_pruned_elements else None
+        if runs and self._compression == "int2":
+            self._layout.check_chunk_size(index, chunk)
+            chunk = _restore_zero_signs(runs, chunk, base)
         encoded, distance = yield from super().create_encoding_steps(index, chunk, base, sample_count, member_name)
-        if self._marks_pruned_elements and (runs := self._quantizations[index]):
+        if runs:
             encoded = _add_prefix([_find_pruned_elements(runs, chunk, base)], encoded)
         return encoded, distance
 
@@ -103,17 +107,39 @@ class PruningCodec(QuantizedCodec):
 
 
 def _find_pruned_elements(runs: Quantization, chunk: Buffer, base: Buffer) -> bitmap.Bitmap | None:
-    parts = []
-    for values, base_values, position in zip(
-        view_runs(runs, chunk), view_runs(runs, base), get_runs(runs)[:, 3].tolist(), strict=True
-    ):
-        is_pruned = _find_zeros(values) & ~_find_zeros(base_values)
-        if (min_count := _MIN_BLOCK_COUNTS[values.itemsize]) > 1:
-            indices = np.flatnonzero(is_pruned)
-            blocks = (indices + position % BLOCK_SIZE) // BLOCK_SIZE
-            is_pruned[indices] = np.bincount(blocks)[blocks] >= min_count
-        parts.append(is_pruned)
+    parts = [
+        _omit_isolated_elements(_find_zeros(values) & ~_find_zeros(base_values), position, values.itemsize)
+        for values, base_values, position in _iterate_runs(runs, chunk, base)
+    ]
     return np.packbits(np.concatenate(parts), bitorder="little") if any(part.any() for part in parts) else None
+
+
+def _restore_zero_signs(runs: Quantization, chunk: Buffer, base: Buffer) -> Buffer:
+    """Give the zeros that `base` also has its bits, because int2 keeps only an element with those bits unchanged.
+
+    A product with a mask has the sign of the other factor.
+    """
+    result = bytearray(chunk)
+    for values, base_values, position in _iterate_runs(runs, result, base):
+        is_zero = _omit_isolated_elements(_find_zeros(values), position, values.itemsize)
+        np.copyto(values, base_values, where=is_zero & _find_zeros(base_values))
+    return result
+
+
+def _iterate_runs(
+    runs: Quantization, chunk: Buffer, base: Buffer
+) -> Iterable[tuple[NDArray[np.floating], NDArray[np.floating], int]]:
+    """Return the values, the base's values and the position of each run."""
+    return zip(view_runs(runs, chunk), view_runs(runs, base), get_runs(runs)[:, 3].tolist(), strict=True)
+
+
+def _omit_isolated_elements(is_selected: NDArray[np.bool], position: int, item_size: int) -> NDArray[np.bool]:
+    """Clear `is_selected` in the blocks that have fewer set elements than _MIN_BLOCK_COUNTS, and return it."""
+    if (min_count := _MIN_BLOCK_COUNTS[item_size]) > 1:
+        indices = np.flatnonzero(is_selected)
+        blocks = (indices + position % BLOCK_SIZE) // BLOCK_SIZE
+        is_selected[indices] = np.bincount(blocks)[blocks] >= min_count
+    return is_selected
 
 
 def _find_zeros(values: NDArray[np.floating]) -> NDArray[np.bool]:
