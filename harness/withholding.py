@@ -28,6 +28,8 @@ _ROUNDING_MARGIN = 1.2
 # The docs promise to recognize the weight decay of this many steps without a `step_count`.
 _DEFAULT_STEP_COUNT = 1000
 _MIN_SHRUNK_ELEMENT_COUNT = 32
+_MAX_ATTENUATION = 8
+_VECTOR_PEAK_RESOLUTION = 64
 
 
 class WithholdingLimits(NamedTuple):
@@ -79,6 +81,10 @@ def list_withholding_errors(
             # A leader of 0.5.0 counts a shrunk matrix as trained, so this reason is not required.
             unshrunk = _omit_shrunk_changes(trained, base_model[name], [update[name] for update in updates], runs[name])
             allowed |= _find_exposures(unshrunk, limits, is_certain=False)
+            if _has_too_few_unattenuated_sites(entry, unshrunk, limits, is_certain=False):
+                allowed.add("too_few_sites")
+            if _has_too_few_unattenuated_sites(entry, trained, limits, is_certain=True):
+                required.add("too_few_sites")
             selected = [item.select_matrix(name) for item in repeats]
             may_expose, must_expose = _check_differences(
                 entry, name, base_model[name], updates, selected, limits, runs[name]
@@ -97,6 +103,12 @@ def list_withholding_errors(
             trained_values = [item if flag else base for item, flag in zip(values, is_trained, strict=True)]
             trained = changes[name]._replace(upper=changes[name].upper * is_trained)
             allowed |= {"too_few_sites"} if _is_vector_exposed(base, trained_values, trained, limits) else set()
+            # The ratio of two rounded peaks is below the true one by less than the square of their resolution.
+            peaks = np.array([abs(item.astype(np.float64) - base.astype(np.float64)).max() for item in values])
+            peaks *= [get_step_scale(entry, fields) for fields in entry["updates"]]
+            bounds = trained._replace(lower=peaks * is_trained / _VECTOR_PEAK_RESOLUTION**2 / 2, upper=peaks)
+            if _has_too_few_unattenuated_sites(entry, bounds, limits._replace(max_distance_ratio=0), is_certain=False):
+                allowed.add("too_few_sites")
             leaders = matrix_names & withheld.keys()
             if merged_names & matrix_names:
                 leaders = {item for item in leaders if _get_layer_name(item) == _get_layer_name(name) != ""}
@@ -236,6 +248,29 @@ def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_certain:
         if np.any(weights * largest > MAX_DOMINANCE_RATIO * (weights @ others - weights * others)):
             reasons.add("dominant_site")
     return reasons
+
+
+def _has_too_few_unattenuated_sites(
+    entry: Mapping[str, Any], changes: _Changes, limits: WithholdingLimits, *, is_certain: bool
+) -> bool:
+    """Return whether a group with an attenuated change has fewer than k others, certainly or else possibly."""
+    clip_factors = np.array([get_step_scale(entry, item | {"step_scale": 1.0}) for item in entry["updates"]])
+    all_weights = changes.weights * [get_step_scale(entry, item) for item in entry["updates"]]
+    unlimited_weights = clip_factors * [item["sample_count"] for item in entry["updates"]]
+    for group in set(changes.groups):
+        is_member = changes.groups == group
+        weights, counts = all_weights[is_member], changes.weights[is_member]
+        references = np.minimum(unlimited_weights[is_member], weights.max())
+        if not (is_limited := _MAX_ATTENUATION * weights < references).any():
+            continue
+        bounds = changes.lower[is_member], changes.upper[is_member]
+        largest, others = bounds if is_certain else bounds[::-1]
+        factors = counts / np.where(references > 0, references, 1.0)
+        is_attenuated = is_limited & (_MAX_ATTENUATION * others * factors < (largest * factors)[~is_limited].max())
+        is_counted = others > largest.max() / (limits.max_distance_ratio or np.inf)
+        if is_attenuated.any() and np.count_nonzero(is_counted & ~is_attenuated) < limits.min_count:
+            return True
+    return False
 
 
 def _check_differences(

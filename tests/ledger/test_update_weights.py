@@ -71,6 +71,13 @@ def test_update_whose_vectors_alone_are_at_500_median_distances_is_scaled_down()
     assert list_step_scales(study, create_updates(study, [1, 1, 500], matrix_distance=[1, 1, 1]))[2] < 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the headers equal those of a round with a diverged site")
+@pytest.mark.parametrize("distances", [[0.005, 1], [0.03] * 4 + [1]], ids=["low_rate_at_one_of_two", "new_data"])
+def test_correct_step_is_not_scaled_down_beside_much_shorter_ones(distances):
+    study = Study(len(distances))
+    assert list_step_scales(study, create_updates(study, distances))[-1] == 1
+
+
 def test_unchanged_updates_do_not_lower_the_median():
     study = Study(5)
     assert list_step_scales(study, create_updates(study, [0, 0, 0, 1, 1])) == [1] * 5

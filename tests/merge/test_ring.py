@@ -49,16 +49,17 @@ UNEVEN_COUNTS = np.geomspace(5, 50_000, 40).astype(int).tolist()
 
 
 @pytest.mark.parametrize("code_bits", CODE_SIZES)
+@pytest.mark.parametrize("version", [5, 6])
 @seeded
 @given(inputs=draw_round(), clip_distance=st.sampled_from([None, 0.5, 1e30]), group_count=st.integers(1, 3))
-def test_both_implementations_match_the_reference(code_bits, inputs, clip_distance, group_count):
-    ring_round = RingRound(*inputs, clip_distance, group_count, code_bits=code_bits)
+def test_both_implementations_match_the_reference(code_bits, version, inputs, clip_distance, group_count):
+    ring_round = RingRound(*inputs, clip_distance, group_count, code_bits=code_bits, format_version=version)
     scale = ring_round.choose_scale()
     model = ring_round.merge_updates(scale)
     assert get_bytes(model) == get_bytes(ring_round.compute_expected_model(scale))
     assert all(np.isfinite(values.astype("f8")).all() for values in model.values())
     with use_numpy():
-        numpy_round = RingRound(*inputs, clip_distance, group_count, code_bits=code_bits)
+        numpy_round = RingRound(*inputs, clip_distance, group_count, code_bits=code_bits, format_version=version)
         distances = [[profile.distance for profile in item.profiles.values()] for item in (ring_round, numpy_round)]
         assert distances[0] == pytest.approx(distances[1], rel=1e-12, abs=0)
         numpy_round.profiles = ring_round.profiles
@@ -363,11 +364,20 @@ def measure_error_beyond_spacing(ring_round, scale, min_spacing=0.0):
 @pytest.mark.parametrize(("dtype_name", "large_value"), [("BF16", 100), ("F16", 1000)])
 @pytest.mark.parametrize("sample_counts", [[100] * 3, [9700, 200, 100]])
 @pytest.mark.parametrize(("merged_encoding", "max_error"), [("int8", 0.05), ("int2", 0.37)])
+@pytest.mark.parametrize("format_version", [5, 6])
 def test_dither_of_large_elements_does_not_reach_the_other_elements(
-    dtype_name, large_value, sample_counts, merged_encoding, max_error
+    dtype_name, large_value, sample_counts, merged_encoding, max_error, format_version
 ):
-    ring_round = create_round_with_large_column(dtype_name, large_value, sample_counts, merged_encoding=merged_encoding)
+    ring_round = create_round_with_large_column(
+        dtype_name, large_value, sample_counts, merged_encoding=merged_encoding, format_version=format_version
+    )
     assert measure_error_beyond_spacing(ring_round, ring_round.choose_scale()) <= max_error
+
+
+def test_narrow_codes_are_accurate_beside_a_large_column_in_format_6():
+    ring_round = create_round_with_large_column("BF16", 9984, [100] * 3, code_bits=16)
+    assert not find_inaccurate_matrices(ring_round.choose_scale(), ring_round.weigh_updates())
+    assert measure_error_beyond_spacing(ring_round, ring_round.choose_scale()) <= 0.05
 
 
 def test_error_bound_is_relative_to_the_steps_without_their_dither():

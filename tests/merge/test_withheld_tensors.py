@@ -203,6 +203,38 @@ def test_frozen_layer_is_not_reported():
     assert SecureRound(study, updates, [100] * 3).scale.withheld_tensors == {}
 
 
+def create_update_with_diverged_head(head_factor):
+    return create_update(0) | {"head.weight": create_update(0, head_factor)["head.weight"]}
+
+
+@pytest.mark.parametrize(
+    ("site_count", "head_factor", "settings", "expected_names"),
+    [
+        (3, 700, {}, {"body.weight", "body.bias", "head.bias"}),
+        (3, 700, {"max_distance_ratio": 0}, {"body.bias", "head.bias"}),
+        (3, 30, {}, set()),
+        (4, 300, {"min_updates": 3}, set()),
+    ],
+)
+def test_tensor_that_a_weight_limit_attenuates_hides_no_other_site(site_count, head_factor, settings, expected_names):
+    """The limit that the first site's head causes also applies to its ordinary tensors."""
+    updates = [create_update_with_diverged_head(head_factor), *map(create_update, range(1, site_count))]
+    secure_round = SecureRound(create_study(site_count, **settings), updates, [100] * site_count)
+    assert secure_round.scale.step_scales or secure_round.scale.max_sample_counts
+    assert secure_round.scale.withheld_tensors.keys() >= expected_names
+    assert bool(secure_round.scale.withheld_tensors) == bool(expected_names)
+    assert "head.weight" not in secure_round.list_unchanged_tensors()
+    with pytest.raises(LedgerError, match="would expose a site") if expected_names else contextlib.nullcontext():
+        secure_round.check_scale(replace(secure_round.scale, withheld_tensors={}))
+
+
+def test_sites_that_dominate_one_matrix_each_change_no_float():
+    updates = [create_update(0, head_factor=300), create_update(1, 300, head_factor=1 / 300), create_update(2)]
+    secure_round = SecureRound(create_study(3), updates, [100] * 3)
+    assert secure_round.scale.withheld_tensors == dict.fromkeys(BASE, "dominant_site")
+    assert secure_round.list_unchanged_tensors() == [*BASE]
+
+
 def test_site_that_dominates_every_matrix_changes_no_float_in_format_5():
     study = create_study(5, format_version=5)
     secure_round = SecureRound(study, [*map(create_update, range(5))], [30_000, 100, 100, 100, 100])
@@ -254,9 +286,13 @@ def test_withheld_tensors_are_predicted_and_return_once_enough_sites_change_them
     assert not list(check_withheld_tensors(third.next_state))
 
 
-def test_matrix_that_misses_the_error_bound_is_withheld_until_the_codes_are_extended():
-    """The three largest changes of the head are in one group, and each of 1000 sites adds a rounding error."""
-    study = create_study(1000, format_version=5)
+@pytest.mark.parametrize("options", [{"format_version": 5}, {"merge": "clipped_mean", "clip_distance": 1e6}], ids=str)
+def test_matrix_that_misses_the_error_bound_is_withheld_until_the_codes_are_extended(options):
+    """The three largest changes of the head are in one group, and each of 1000 sites adds a rounding error.
+
+    Under `mean`, format 6 would scale those three down.
+    """
+    study = create_study(1000, **options)
     group = study.state.members.get_group(0)
     head_factors = [300 if key in group[:3] else 0.05 for key in study.keys[:1000]]
     even_updates = [*map(create_update, range(1000))]
@@ -270,11 +306,14 @@ def test_matrix_that_misses_the_error_bound_is_withheld_until_the_codes_are_exte
     assert RoundRing(state, secure_round.arithmetic.layout).codec.code_bits == 16
 
 
-def test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_too_coarse():
-    """The codes must hold the dither of the large column."""
+@pytest.mark.parametrize(("format_version", "later_code_bits"), [(5, 24), (6, 16)])
+def test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_too_coarse(
+    format_version, later_code_bits
+):
+    """Before format 6, the codes must hold the dither of the large column."""
     weight = np.random.default_rng(0).normal(0, 0.5, (16, 32)).astype(ml_dtypes.bfloat16)
     weight[:, 7] = 2.0**20
-    study, state, results = create_study(3, format_version=5), None, []
+    study, state, results = create_study(3, format_version=format_version), None, []
     with mock.patch.dict(BASE, {"body.weight": weight}):
         updates = [*map(create_update, range(3))]
         for update in updates:
@@ -283,14 +322,15 @@ def test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_to
             secure_round = SecureRound(study, updates, [100] * 3, state)
             state = secure_round.next_state
             results.append((secure_round.scale.code_bits, secure_round.scale.withheld_tensors))
-    assert results == [(24, {})] * 3
+    assert results == [(24, {}), (later_code_bits, {}), (later_code_bits, {})]
 
 
 @pytest.mark.parametrize("other_step_size", [0, 1])
-def test_extended_codes_remain_while_the_matrix_that_needs_them_is_unchanged(other_step_size):
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_extended_codes_remain_while_the_matrix_that_needs_them_is_unchanged(other_step_size, format_version):
     weight = np.random.default_rng(0).normal(0, 0.5, (16, 32)).astype(ml_dtypes.bfloat16)
     weight[:, 7] = 2.0**20
-    study, state = create_study(3, format_version=5), None
+    study, state = create_study(3, format_version=format_version), None
     with mock.patch.dict(BASE, {"body.weight": weight}):
         for is_trained in (True, False, False, True):
             updates = [create_update(seed, 1 if is_trained else other_step_size) for seed in range(3)]
@@ -301,10 +341,11 @@ def test_extended_codes_remain_while_the_matrix_that_needs_them_is_unchanged(oth
             assert secure_round.scale.withheld_tensors == {}
 
 
-def test_steps_that_vary_around_the_limit_of_narrow_codes_are_never_withheld():
-    """The range of `large_value` includes the limit."""
+@pytest.mark.parametrize(("format_version", "expected_code_bits"), [(5, {16, 24}), (6, {16})])
+def test_steps_that_vary_around_the_limit_of_narrow_codes_are_never_withheld(format_version, expected_code_bits):
+    """The range of `large_value` includes the limit of format 5."""
     weight = np.random.default_rng(0).normal(0, 0.02, (16, 32)).astype(ml_dtypes.bfloat16)
-    study, code_bits = create_study(3, format_version=5), set()
+    study, code_bits = create_study(3, format_version=format_version), set()
     for large_value, large_step in itertools.product(2.0 ** np.arange(10, 20), (1, 0.85, 0.7)):
         weight[:, 7], state = large_value, None
         with mock.patch.dict(BASE, {"body.weight": weight}):
@@ -315,7 +356,7 @@ def test_steps_that_vary_around_the_limit_of_narrow_codes_are_never_withheld():
                 state = secure_round.next_state
                 assert secure_round.scale.withheld_tensors == {}
         code_bits.add(secure_round.scale.code_bits)
-    assert code_bits == {16, 24}
+    assert code_bits == expected_code_bits
 
 
 @pytest.mark.parametrize("small_weight", [0, 1e-4])
@@ -501,14 +542,15 @@ def test_first_round_has_narrow_codes_if_the_pending_sample_counts_allow_them(pe
     assert final_scale.code_bits == expected_bits and final_scale.steps == decode_scale(first_scale).steps
 
 
-def test_narrow_first_scale_is_extended_if_a_later_update_needs_that():
-    """The dither of the large 16-bit weights dwarfs the only other step."""
-    study, base = create_study(3, format_version=5), {"w": np.full((64, 64), 64, ml_dtypes.bfloat16)}
+@pytest.mark.parametrize(("version", "code_bits"), [(5, 24), (6, 16)])
+def test_narrow_first_scale_is_extended_if_a_later_update_needs_that(version, code_bits):
+    """Before format 6, the dither of the large 16-bit weights dwarfs the only other step."""
+    study, base = create_study(3, format_version=version), {"w": np.full((64, 64), 64, ml_dtypes.bfloat16)}
     base["w"][0] = 1e-3
     updates = [{"w": base["w"].copy()} for _ in range(3)]
     for update, step in zip(updates, (1e-3, 2e-3, 3e-3), strict=True):
         update["w"][0] += ml_dtypes.bfloat16(step)
-    arithmetic = RingRound(base, updates, format_version=5)
+    arithmetic = RingRound(base, updates, format_version=version)
     headers = [
         replace(study.create_update(index), **profile._asdict())
         for index, profile in enumerate(arithmetic.profiles.values())
@@ -516,4 +558,4 @@ def test_narrow_first_scale_is_extended_if_a_later_update_needs_that():
     with mock.patch("swarmledger.masking.ring.MIN_NARROW_START_BYTES", 0):
         ring = RoundRing(study.state, arithmetic.layout)
     scale = decode_scale(ring.select_scale(encode_scale(arithmetic.choose_scale()), headers, is_final=True))
-    assert (scale.code_bits, scale.withheld_tensors) == (24, {})
+    assert (scale.code_bits, scale.withheld_tensors) == (code_bits, {})

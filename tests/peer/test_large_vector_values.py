@@ -23,6 +23,14 @@ def test_vector_whose_mask_value_decays_is_merged(create_cluster):
         assert submit_steps(cluster, steps)["logits"] == pytest.approx(3 * step, rel=1e-3)
 
 
+def test_small_elements_of_a_statistic_are_merged_beside_one_large_element(create_cluster):
+    is_large = np.arange(64) < 1
+    variances, step = np.where(is_large, 1e10, 1e-4).astype("f4"), np.where(is_large, 4e9, -7e-5).astype("f4")
+    cluster = create_cluster(3, weights=BASE | {"norm.running_var": variances}, secure_aggregation=True, **SETTINGS)
+    steps = {index: item | {"norm.running_var": step} for index, item in create_steps(3, 1).items()}
+    assert submit_steps(cluster, steps)["norm.running_var"] == pytest.approx(3 * step, rel=1e-3)
+
+
 @pytest.fixture
 def create_format_5_cluster(create_cluster, old_command):  # noqa: F811
     return functools.partial(create_cluster, founder_command=old_command)

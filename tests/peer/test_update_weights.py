@@ -53,6 +53,19 @@ def test_update_at_700_median_distances_moves_the_model_like_an_ordinary_one(cre
     cluster.assert_agreement()
 
 
+def test_statistic_of_a_site_whose_matrix_diverges_does_not_count_toward_a_masked_sum(create_cluster):
+    """At 1/512 of its weight, it would let each of the two other sites compute the other's."""
+    cluster = create_cluster(3, weights=BASE, secure_aggregation=True, **SETTINGS)
+    generator = np.random.default_rng(1)
+    for peer, size in zip(cluster, [700, 1, 1], strict=True):
+        steps = {"weight": generator.normal(0, 1e-3 * size, (64, 64)), "bias": generator.normal(0, 1e-3, 64)}
+        submit_weights(peer, 1, {name: (BASE[name] + step).astype("f4") for name, step in steps.items()})
+    cluster.wait_for_round(1)
+    model = load_model(cluster[0], 1)
+    assert not model["bias"].any() and not np.array_equal(model["weight"], BASE["weight"])
+    assert cluster[0].get_entry(1)["ring_scale"]["withheld_tensors"] == {"bias": "too_few_sites"}
+
+
 def test_site_that_dominates_a_masked_sum_is_merged_with_a_lower_sample_count(create_cluster):
     cluster = create_cluster(3, weights=BASE, secure_aggregation=True, **SETTINGS)
     for seed in range(2):

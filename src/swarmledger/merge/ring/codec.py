@@ -190,6 +190,10 @@ class RingCodec:
             np.array([groups[name] for name in profiles], np.intp),
             create_decay_mask(self._ring_layout, decayed_matrices),
             create_shrinkage_mask(self._ring_layout, decayed_matrices),
+            weights,
+            np.array(
+                [self._compute_weight("", item.sample_count, item.distance, None)[1] for item in profiles.values()]
+            ),
             *(weights[:, None] * figures for figures in summaries),
         )
 

@@ -57,13 +57,18 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class WeightedUpdates(NamedTuple):
-    """The summaries of a list, multiplied by the updates' weights. Each array has a row for each update."""
+    """The summaries of a list, multiplied by the updates' weights. Each array has a row for each update.
+
+    `weights` are those factors, and `unlimited_weights` the ones that the updates would have without a weight limit.
+    """
 
     layout: RingLayout
     sample_counts: dict[str, int]
     group_indices: NDArray[np.intp]
     is_decayed: NDArray[np.bool]
     is_shrunk: NDArray[np.bool]
+    weights: FloatArray
+    unlimited_weights: FloatArray
     peaks: FloatArray
     norms: FloatArray
     vector_peaks: FloatArray

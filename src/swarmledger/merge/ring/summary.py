@@ -28,6 +28,8 @@ from swarmledger.merge.schema import SchemaError, describe_tensor
 _OCTAVE_FRACTIONS = np.array([1.0, 1.189, 1.414, 1.682])
 _MAGNITUDES = np.append(0.0, np.ldexp(_OCTAVE_FRACTIONS, np.arange(-200, 230)[:, None]))
 _VECTOR_LEVEL_STRIDE = 6 * len(_OCTAVE_FRACTIONS)
+VECTOR_PEAK_RESOLUTION = 2 ** (_VECTOR_LEVEL_STRIDE // len(_OCTAVE_FRACTIONS))
+"""A summary rounds the peak of a vector up by less than this factor."""
 _ROUNDING_FLAG = 256
 _LARGE_PEAK_UNIT = 512
 # Covers the float32 rounding of the rotation, which differs with the step at which the peak was measured.

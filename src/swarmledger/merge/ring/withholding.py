@@ -14,9 +14,12 @@ from numpy.typing import NDArray
 from swarmledger.merge.ring.fitting import find_inaccurate_matrices
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, WithholdingReason
 from swarmledger.merge.ring.segments import FloatArray
+from swarmledger.merge.ring.summary import VECTOR_PEAK_RESOLUTION
 
 # A site that holds 52% of a consortium's samples, with steps in proportion to them, outweighs the rest 20-fold.
 MAX_DOMINANCE_RATIO = 50
+# A weight limit may divide the term that hides another site by at most this factor.
+_MAX_ATTENUATION = 8
 _LAST_NAME_PART = re.compile(r"[^./]*\Z")
 
 
@@ -39,12 +42,14 @@ class ExposureRule(NamedTuple):
         for group_index in np.unique(updates.group_indices):
             is_in_group = updates.group_indices == group_index
             changes = trained_norms[is_in_group] / sample_counts[is_in_group, None]
-            counts = np.count_nonzero(find_significant_changes(changes, self.max_change_ratio), axis=0)
+            is_significant = find_significant_changes(changes, self.max_change_ratio)
+            is_attenuated = _find_attenuated_changes(updates, is_in_group, trained_norms, 1)
+            counts = np.count_nonzero(is_significant & ~is_attenuated, axis=0)
             norms = np.sort(trained_norms[is_in_group], axis=0)
             other_norms = sum(norms[:-1], np.zeros(norms.shape[1]))
             for index in np.flatnonzero(norms[-1] > MAX_DOMINANCE_RATIO * other_norms).tolist():
                 reasons.setdefault(index, "dominant_site")
-            for index in np.flatnonzero((counts > 0) & (counts < self.min_contributor_count)).tolist():
+            for index in np.flatnonzero(is_significant.any(axis=0) & (counts < self.min_contributor_count)).tolist():
                 reasons[index] = "too_few_sites"
         return {updates.layout.matrix_names[index]: reason for index, reason in sorted(reasons.items())}
 
@@ -56,7 +61,8 @@ class ExposureRule(NamedTuple):
         is_exposed = np.zeros(updates.layout.vector_count, bool)
         for group_index in np.unique(updates.group_indices):
             is_in_group = updates.group_indices == group_index
-            counts = np.count_nonzero(updates.vector_peaks[is_in_group], axis=0)
+            is_attenuated = _find_attenuated_changes(updates, is_in_group, updates.vector_peaks, VECTOR_PEAK_RESOLUTION)
+            counts = np.count_nonzero((updates.vector_peaks[is_in_group] > 0) & ~is_attenuated, axis=0)
             is_exposed |= updates.trained_vector_peaks[is_in_group].any(axis=0) & (counts < self.min_contributor_count)
         return {updates.layout.vector_names[index]: "too_few_sites" for index in np.flatnonzero(is_exposed)}
 
@@ -86,6 +92,22 @@ class ExposureRule(NamedTuple):
         if withheld and changed_names <= withheld.keys():
             withheld |= dict.fromkeys(layout.integer_names, next(iter(withheld.values())))
         return withheld
+
+
+def _find_attenuated_changes(
+    updates: WeightedUpdates, is_in_group: NDArray[np.bool], figures: FloatArray, resolution: float
+) -> NDArray[np.bool]:
+    """Return, for each update of a group and each column of `figures`, whether a weight limit leaves it too small.
+
+    A limit applies to all tensors of an update, also to those that did not cause it. Only the part of a limit that
+    lowers a weight below the group's largest counts. The ratio of two `figures` is known up to the factor `resolution`.
+    """
+    weights, unlimited_weights = updates.weights[is_in_group], updates.unlimited_weights[is_in_group]
+    reference_weights = np.minimum(unlimited_weights, weights.max())
+    is_limited = _MAX_ATTENUATION * weights < reference_weights
+    changes = figures[is_in_group] / np.where(reference_weights > 0, reference_weights, 1.0)[:, None]
+    min_change = resolution * changes[~is_limited].max(axis=0, initial=0) / _MAX_ATTENUATION
+    return np.asarray(is_limited[:, None] & (changes < min_change))
 
 
 def omit_shrunk_steps(updates: WeightedUpdates) -> WeightedUpdates:
