@@ -7,16 +7,39 @@ import pytest
 import safetensors.numpy
 
 from harness.polling import wait_until
-from harness.processes import run_command, run_json_command
+from harness.processes import COMMAND, run_command, run_json_command
 from swarmledger import Client
 from swarmledger.errors import SwarmLedgerError
 from tests.cli.test_withdrawal import merge_updates
+from tests.consortium import test_previous_release
 from tests.consortium.test_membership import apply_change, approve_studies, replace_key, wait_for_members
 from tests.support.cluster import create_weights
 
 pytestmark = pytest.mark.slow
 
 MANUAL_ROUNDS = {"close_early": True, "round_interval_seconds": 600}
+
+old_command = test_previous_release.old_command
+
+
+@pytest.fixture(params=[5, 6])
+def format_version(request):
+    return request.param
+
+
+@pytest.fixture
+def create_versioned_consortium(create_consortium, format_version, old_command):
+    """The peers run this release. A finished study of format 5 keeps a removed site as a member."""
+
+    def create(peer_count):
+        consortium = create_consortium(peer_count, False, command=old_command if format_version == 5 else COMMAND)
+        for peer in consortium:
+            peer.command = COMMAND
+        consortium.start()
+        assert consortium[0].get_status()["format_version"] == format_version
+        return consortium
+
+    return create
 
 
 def request_change(peers, **body):
@@ -93,15 +116,18 @@ def test_study_accepts_the_model_loss_of_a_replaced_key(create_consortium):
     wait_until(lambda: consortium.get_states(newcomer)["study"] == "ready", "the admission of the new key")
 
 
-def test_disk_check_counts_no_copy_of_a_removed_site(create_consortium):
-    consortium = create_consortium(3)
+def test_disk_check_counts_no_copy_of_a_removed_site(create_versioned_consortium, format_version):
+    consortium = create_versioned_consortium(3)
     study = consortium.create_study("study", max_rounds=1, **MANUAL_ROUNDS)
     merge_updates(study, study.peers)
     wait_until(lambda: run_command("status", study[0].path, "--check", check=False).returncode == 0, "the first check")
     apply_change(consortium, consortium[:2], "remove", study[2].name)
     consortium[2].wait_for_state("removed")
-    wait_for_members(study[0], study[:2])
-    consortium[1].stop()
+    wait_for_members(consortium[0], consortium[:2])
+    if format_version == 6:
+        # The two remaining members' copies would pass the check.
+        wait_for_members(study[0], study[:2])
+        consortium[1].stop()
     result = run_command("status", study[0].path, "--check", check=False)
     assert result.returncode == 1
     assert "too few members have confirmed the entries and retained models" in result.stdout + result.stderr
@@ -162,8 +188,10 @@ def test_new_key_is_removed_in_the_fold_that_its_site_has_left(create_consortium
     wait_until(lambda: consortium.get_states(newcomer)["cv-0"] == "paused", "the readmission")
 
 
-def test_removed_site_gets_no_later_model_and_changes_no_score_of_a_finished_study(create_consortium, tmp_path):
-    consortium = create_consortium(4)
+def test_removed_site_gets_no_later_model_and_changes_no_score_of_a_finished_study(
+    create_versioned_consortium, format_version, tmp_path
+):
+    consortium = create_versioned_consortium(4)
     study = consortium.create_study("study", max_rounds=1, **MANUAL_ROUNDS)
     merge_updates(study, study.peers)
     study[3].wait_for_state("finished")
@@ -172,7 +200,8 @@ def test_removed_site_gets_no_later_model_and_changes_no_score_of_a_finished_stu
     safetensors.numpy.save_file(create_weights() | {"weight": np.ones(4096, np.float32)}, tmp_path / "baseline")
     arguments = study[0].path, tmp_path / "baseline", "--name", "baseline", "--all-tensors"
     model_hash = run_json_command("model", "publish", *arguments)["model_hash"]
-    with pytest.raises(SwarmLedgerError, match=r"the consortium has removed|is not a member"):
+    refusal = "the consortium has removed" + ("|is not a member" if format_version == 6 else "")
+    with pytest.raises(SwarmLedgerError, match=refusal):
         Client(study[3].path).submit_evaluation(1, {"test_auc": 0.1}, 900)
 
     def export_model(peer):

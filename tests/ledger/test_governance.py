@@ -125,12 +125,16 @@ def test_inapplicable_change_is_refused(change, message):
         apply_proposal(study.state.configuration, study.create_proposal(change))
 
 
-def test_last_member_cannot_leave_and_nothing_follows_finish():
-    study = Study(1, format_version=5)
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_last_member_cannot_leave_and_nothing_follows_finish(format_version):
+    """In format 6, a closing entry may follow, and has no update."""
+    study = Study(1, format_version)
     with pytest.raises(LedgerError, match="last member"):
         study.commit_change(RemoveMember("site-0", study.keys[0]))
     study.commit_change(SetLifecycle("finish"))
-    assert_refused(study, study.create_entry(), "finished")
+    assert_refused(study, study.create_entry([study.create_update(0)] if format_version == 6 else []), "finished")
+    with pytest.raises(LedgerError, match="last member" if format_version == 6 else "finished"):
+        apply_proposal(study.state.configuration, study.create_proposal(RemoveMember("site-0", study.keys[0])))
 
 
 def test_replacement_keeps_the_index_and_may_keep_the_name():
