@@ -123,3 +123,15 @@ def test_joiner_inherits_nothing_from_a_site_that_the_same_entry_removes(create_
     joiner.wait_for_state("ready")
     study = Client(joiner.path).get_tensor_catalog()
     assert (study["has_contributed"], study["last_merged_round"]) == (False, 0)
+
+
+def test_catalog_omits_a_dropped_model_although_the_policy_keeps_everything(create_cluster):
+    """A trainer deletes the local tensors of the models that are not listed."""
+    cluster = create_cluster(1, close_early=True, round_interval_seconds=600)
+    cluster[0].wait_for_state("ready")
+    model_hashes = [cluster[0].get_entry(merge_round(cluster, cluster.peers))["model_hash"] for _ in range(2)]
+    assert cluster[0].request("GET", "/v1/tensor-catalog")["retained_models"] is None
+    run_command("end-training", cluster[0].path)
+    run_command("study", "drop", cluster[0].path, "0-1")
+    cluster.wait_for_round(3)
+    assert cluster[0].request("GET", "/v1/tensor-catalog")["retained_models"] == model_hashes[1:]

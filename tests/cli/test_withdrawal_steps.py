@@ -13,6 +13,11 @@ from swarmledger.consortium.withdrawal import apply_consortium_rules
 from swarmledger.site.directory import Site
 from tests.cli.test_withdrawal import apply_change, merge_updates
 from tests.consortium.conftest import create_consortium  # noqa: F401
+from tests.consortium.test_former_members import (  # noqa: F401
+    create_versioned_consortium,
+    format_version,
+    old_command,
+)
 from tests.support.cluster import Cluster, create_weights, wait_until
 
 pytestmark = pytest.mark.slow
@@ -187,3 +192,29 @@ def test_printed_steps_keep_the_unaffected_final_model(create_consortium, cli): 
     assert study[0].get_model(study.get_committed_round()) == final_model
     assert all(study[0].get_model(number) for number in range(base_round))
     cli.get_output("verify", roots[0])
+
+
+def test_printed_steps_export_and_delete_if_the_remaining_sites_are_no_majority(
+    create_versioned_consortium,  # noqa: F811
+    cli,
+):
+    consortium = create_versioned_consortium(3)
+    study = consortium.create_study("first", consortium.peers[:2], **SETTINGS | {"min_updates": 1})
+    cli.get_output("end-training", study[1].path)
+    train_study(study, 1, study.peers[:1])
+    base_round, model_hashes = study.get_committed_round(), train_study(study, 1, study.peers[::-1])
+    final_model = study[0].get_model(base_round)
+    pause_study(cli, study)
+    apply_change(cli, study.peers, "study", "revert", "--round", base_round)
+    apply_change(cli, study.peers, "study", "finish")
+    consortium[1].stop()
+    apply_change(cli, consortium.peers[::2], "member", "remove", consortium[1].name)
+
+    arguments = "audit", study[0].path, "--without", study[1].name
+    output = cli.get_output(*arguments)
+    assert f"the unaffected rounds {study.get_committed_round()}, " in output
+    export_command, deletion_command = list_printed_commands(output)
+    cli.get_output(*shlex.split(export_command)[1:])
+    run_printed_command(cli, deletion_command, [consortium[0].path])
+    wait_until(lambda: not list_model_paths(consortium[0].path, model_hashes), "the deletion")
+    assert Path(shlex.split(export_command)[-1]).read_bytes() == final_model

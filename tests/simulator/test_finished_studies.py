@@ -95,6 +95,18 @@ def test_old_key_hands_over_a_finished_study_of_two_sites_before_it_shows_remove
     run_script(run_steps)
 
 
+def test_last_member_of_a_finished_study_waits_for_no_removal(run_script):
+    async def run_steps(scenario):
+        await start_subset_study(scenario, sites := scenario.operators.members[:2])
+        await finish_study(scenario, sites)
+        for site in sites:
+            await scenario.operators.change_members(site, None)
+            await asyncio.sleep(60)
+        assert list(map(get_study_state, sites)) == ["removed", "finished"]
+
+    run_script(run_steps)
+
+
 def test_check_before_an_erasure_counts_no_copy_of_a_key_whose_removal_is_pending(run_script, monkeypatch):
     def defer_change(state, *_):
         if state.is_finished:

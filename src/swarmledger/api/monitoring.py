@@ -143,7 +143,7 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
     retained_rounds = [(number, model_hash.hex()) for number, model_hash in history.retained.model_hashes.items()]
     retained_hashes = {model_hash for _, model_hash in retained_rounds}
     predecessor = history.genesis.predecessor
-    keeps_everything = history.state.settings.retention.keeps_everything
+    keeps_everything = history.state.settings.retention.keeps_everything and len(retained_rounds) > history.state.round
     return create_json_response(
         {
             "study_id": history.state.study_id.hex(),

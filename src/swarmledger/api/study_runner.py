@@ -224,8 +224,11 @@ class StudyRunner:
         if not (has_left_study(self._root) and self._root.history.state.rules.has_closing_entries):
             return False
         if self.peer is not None:
-            return self.peer.key in self.peer.history.state.members
-        return (found := self.find_study()) is not None and self._root.key in found[0].studies[found[1]].final_keys
+            keys = self.peer.history.state.members.keys
+        else:
+            keys = found[0].studies[found[1]].final_keys if (found := self.find_study()) else ()
+        # No study removes its last member.
+        return self._root.key in keys and len(keys) > 1
 
     def _has_finished_without_site(self) -> bool:
         """The members serve nothing to a joiner that the last entry has not admitted, so its peer cannot know that."""

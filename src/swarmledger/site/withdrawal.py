@@ -86,6 +86,12 @@ class _Study:
         return self.history.state.is_finished or is_abandoned(self.reader.site)
 
     @property
+    def lacks_majority(self) -> bool:
+        """Whether the finished study can apply a change only with the votes of keys that have left its consortium."""
+        state, departures = self.history.state, self.consortium.departures if self.consortium else {}
+        return state.is_finished and sum(key not in departures for key in state.members.keys) < state.members.majority
+
+    @property
     def can_continue(self) -> bool:
         """Whether a revert may reach an unaffected model. This reads no database, unlike `can_revert_to`."""
         return not self.has_ended and bool(self.list_unaffected_rounds())
@@ -212,7 +218,7 @@ def _list_deletion_steps(study: _Study, audit_options: Sequence[str], needs_repe
     site, history, affected_rounds = study.reader.site, study.history, study.list_affected_rounds()
     if not affected_rounds:
         return []
-    if not (study.is_newest_model_affected or is_abandoned(site)):
+    if not (study.is_newest_model_affected or is_abandoned(site) or study.lacks_majority):
         return list_dropping_steps(site, history, affected_rounds)
     if needs_repetition:
         return [create_audit_step(site, history, audit_options)]
@@ -336,6 +342,12 @@ def _list_notes(study: _Study) -> list[str]:
     if names := [member.name for member in history.state.members if member.key in keys]:
         if not study.has_ended:
             notes.append(f"Remove these members of {study.name} first, and repeat this audit: {format_list(names)}.")
+    if study.lacks_majority and not (history.state.is_closed or study.is_newest_model_affected):
+        if study.list_affected_rounds():
+            notes.append(
+                f"{study.name} needs the votes of keys that have left the consortium. If their peers still run, repeat "
+                "this audit once it has removed them; its steps then keep the unaffected models."
+            )
     for new_key, old_key in history.replaced_keys.items():
         if (new_key in keys) != (old_key in keys):
             other_key = old_key if new_key in keys else new_key
