@@ -8,3 +8,5 @@
 - **Cost:** one `access` call per transaction. Not measured.
 - **Tests:** `tests/storage/test_immutable_files.py`, which needs ext4 and `CAP_LINUX_IMMUTABLE`. Its second test bypasses the check, and is expected to fail. A real peer survived 16 such faults with the fix, but also 16 without it.
 - **The missing log line:** `run` enables `faulthandler`, so the log has `Bus error` and the stack, and the manual explains it. The test is `test_bus_error_is_logged`.
+
+**A regression of the log line.** A model acting as tester of stalls found that `faulthandler.enable` ended a peer that was started with a closed stderr. That error is now ignored. The test is `test_peer_runs_with_a_closed_stderr`.

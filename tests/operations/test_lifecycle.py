@@ -104,3 +104,9 @@ def test_bus_error_is_logged(create_cluster):
     psutil.Process(peer.process.pid).rlimit(psutil.RLIMIT_CORE, (0, 0))
     assert peer.stop(signal.SIGBUS) == -signal.SIGBUS
     assert "Bus error" in peer.log_path.read_text()
+
+
+def test_peer_runs_with_a_closed_stderr(create_cluster):
+    peer = create_cluster(1, start=False)[0]
+    peer.start(command=["sh", "-c", 'exec "$@" 2>&-', "sh", *peer.command])
+    peer.wait_for_state("ready")

@@ -36,7 +36,8 @@ def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> Non
     """Block until SIGTERM or SIGINT. `local_peer_count` peers of the study, this one included, share the disk."""
     configure_logging()
     # A refused write to SQLite's mapped log index raises SIGBUS, which would end the process without any output.
-    with contextlib.suppress(OSError):
+    # A closed stderr raises RuntimeError.
+    with contextlib.suppress(OSError, RuntimeError):
         faulthandler.enable(all_threads=False)
     if site.config.is_consortium_study:
         raise SwarmLedgerError(f"one process runs all studies of a site; run `swarmledger run {site.root_path}`")
