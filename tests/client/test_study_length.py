@@ -29,5 +29,6 @@ def test_step_count_follows_the_settings(
 def test_restarted_trainer_of_an_extended_study_gets_the_original_count(create_cluster):
     cluster = create_cluster(1, max_rounds=1000, max_steps_per_round=2)
     run_command("study", "set", cluster[0].path, "max_rounds=4000", "max_steps_per_round=3")
-    wait_until(lambda: cluster[0].get_status()["max_rounds"] == 4000, "the new max_rounds")
+    # The entry of the change merges nothing, so it raises the number of the last round.
+    wait_until(lambda: cluster[0].get_status()["max_rounds"] == 4001, "the new max_rounds")
     assert fetch_step_count(cluster[0].path) == 2000
