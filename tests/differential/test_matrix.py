@@ -67,8 +67,7 @@ def run_study(create_cluster, workers, tmp_path):
             weights={name: convert_to_array(name, value) for name, value in state.items()},
             compression="lossless",
             close_early=True,
-            # One site's change of the matrices is zero or negligible in some round, which must merge nevertheless.
-            min_updates=1 if case_name.endswith(("LBFGS", "BackboneFinetuning")) else site_count,
+            min_updates=site_count,
             max_rounds=ROUND_COUNT,
             max_steps_per_round=STEPS_PER_ROUND,
             round_interval_seconds=3600,
