@@ -33,4 +33,4 @@ One thing had to be added. A finished study's leader stays until it fails, and o
 
 ## Cost
 
-A finished study wakes for about 30 s after each change of the consortium's members if one of its own has ever left, and once for the consortium's upgrade. A removed key stays connected until the study has applied the removal, where format 5 cut it off at once. It can read the scores meanwhile, but no published or older model. In exchange, a study of two sites can replace one.
+A finished study wakes for about 30 s after each change of the consortium's members if one of its own has ever left, and once for the consortium's upgrade. A removed key stays connected until the study has applied the removal, where format 5 cut it off at once. It can read the scores meanwhile, but no published or older model. A key that was removed before the upgrade [gets no later score](bug-closing-entry-reveals-later-results.md). In exchange, a study of two sites can replace one.

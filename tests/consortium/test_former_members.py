@@ -262,3 +262,25 @@ def test_key_that_follows_a_stolen_one_joins_after_an_invitation(create_consorti
         run_command("study", "invite", peer.path, newcomer.name)
     approve_studies(newcomer)
     wait_until(lambda: consortium.get_states(newcomer)["study"] == "paused", "the admission")
+
+
+@pytest.mark.parametrize("format_version", [5])
+def test_upgrade_sends_a_removed_site_no_later_score_of_a_finished_study(create_versioned_consortium):
+    consortium = create_versioned_consortium(4)
+    study = consortium.create_study("study", max_rounds=1, **MANUAL_ROUNDS)
+    merge_updates(study, study.peers)
+    apply_change(consortium, consortium[:3], "remove", study[3].name)
+    consortium[3].wait_for_state("removed")
+    for peer in consortium[:3]:
+        wait_for_members(peer, consortium[:3])
+    Client(study[0].path).submit_evaluation(1, {"later_auc": 0.9}, 100)
+    request_change(consortium[:3], type="upgrade")
+    wait_for_members(study[0], study[:3])
+
+    # The entries up to the finish show that the members have answered.
+    consortium[3].stop()
+    shutil.rmtree(study[3].data_path)
+    consortium[3].start()
+    wait_until(lambda: study[3].get_status()["committed_round"] > 0, "the entries")
+    assert study[3].get_status()["committed_round"] == 1
+    assert "later_auc" not in run_command("log", study[3].path, "--csv").stdout

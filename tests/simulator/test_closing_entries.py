@@ -9,14 +9,22 @@ from simulator.operators import apply_change
 from simulator.stored_models import holds_model
 from swarmledger import tuning
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.governance import DropModels, RemoveMember, ReplaceMember, SetFormatVersion, SetSettings
+from swarmledger.ledger.governance import (
+    AddEvaluator,
+    DropModels,
+    RemoveEvaluator,
+    RemoveMember,
+    ReplaceMember,
+    SetFormatVersion,
+    SetSettings,
+)
 from swarmledger.peer import approvals
 from swarmledger.peer.queries import get_latest_round
 from swarmledger.peer.view import create_view, get_peer_state
 from tests.simulator.scenarios import assert_scenario_passes, wait_until
 from tests.simulator.test_command_limits import REFUSAL, send_score, send_scores_until_refusal
 from tests.simulator.test_model_copies import replace_disk, wait_until_voting
-from tests.simulator.test_proposal_requests import list_states, propose_at_sites, send_request
+from tests.simulator.test_proposal_requests import list_states, propose_at_sites, send_request, start_joiner
 
 UPGRADE = SetFormatVersion(6)
 
@@ -176,3 +184,25 @@ def test_upgrade_waits_if_no_new_disk_could_fetch_its_entry(use_format_5):
         assert study.checker.state.format_version == 5
 
     assert_scenario_passes(run_scenario, 3, max_rounds=1)
+
+
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_closing_entry_sends_a_removed_evaluator_no_later_score(monkeypatch, format_version):
+    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", format_version)
+
+    async def run_scenario(study):
+        await wait_for_finish(study)
+        *members, evaluator = study.sites
+        await propose_at_sites(study, members[:2], AddEvaluator(evaluator.member))
+        await propose_at_sites(study, members[:2], RemoveEvaluator(evaluator.name, evaluator.key))
+        assert await send_score(study, members[0]) != REFUSAL
+        await propose_at_sites(study, members, UPGRADE if format_version == 5 else DropModels((0,)))
+        await asyncio.sleep(10)
+        assert "auc" in members[0].peer.history.scoreboard.index.metric_names
+        start_joiner(study, evaluator)
+        await asyncio.sleep(30)
+        history = evaluator.peer.history
+        assert history.state.is_finished and "auc" not in history.scoreboard.index.metric_names
+        assert format_version == 5 or get_peer_state(evaluator.peer) == "removed"
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1, max_rounds=1)

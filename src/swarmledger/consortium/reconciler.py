@@ -37,6 +37,7 @@ from swarmledger.ledger.commands.conflicts import is_contradiction
 from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.commands.studies import record_finish
 from swarmledger.ledger.commands.study_records import RecordFinish, StudyProposal
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import (
     AddMember,
@@ -117,6 +118,13 @@ class MemberReconciler(ConsortiumView):
 
     def is_disconnected(self, key: Key) -> bool:
         return self._peer.history.state.is_closed and self.has_removed(key)
+
+    def has_left_before_upgrade(self, key: Key) -> bool:
+        history = self._root.history
+        if (departure := history.departures.get(key)) is None:
+            return False
+        version = history.get_checkpoint(departure.round).format_version if history.is_complete else 5
+        return not get_format_rules(version).has_closing_entries
 
     def is_current_member(self, key: Key) -> bool:
         """A site that was offline may be about to learn of a removal."""

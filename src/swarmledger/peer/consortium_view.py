@@ -18,6 +18,10 @@ class ConsortiumView:
         """Return whether the consortium has removed `key` and no entry can follow. Its copies do not count."""
         return False
 
+    def has_left_before_upgrade(self, key: Key) -> bool:
+        """Return whether the consortium has removed `key` in a format without closing entries, or may have."""
+        return False
+
     def is_current_member(self, key: Key) -> bool:
         """Return whether the study's member `key` is known to be in the consortium."""
         return not self.has_removed(key)

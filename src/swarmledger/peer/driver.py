@@ -30,6 +30,7 @@ from swarmledger.protocol.requests import (
     RoundReportRequest,
 )
 from swarmledger.replica.actions import Call, FetchCheckpoint, FindFork, Send, ValidateRecords, ValidateValue, Write
+from swarmledger.replica.command_limits import is_data_operation
 from swarmledger.replica.directives import omit_decisions
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
@@ -158,6 +159,8 @@ class Driver:
                 raise RpcError(f"the entries from round {stored_round + 1} to {gap_end - 1} are not fetched yet")
             last_round, decisions = min(last_round, stored_round), ()
         entries = await self.read_entries(max(first_round, 1), last_round, max_bytes)
+        if entries and self._has_later_results(source, entries[-1].entry):
+            entries = entries[:-1]
         for index, item in enumerate(entries):
             if item.entry.next_format_version != item.entry.format_version:
                 # An outdated release must be able to decode the reply that has the upgrade.
@@ -170,6 +173,20 @@ class Driver:
             entries = [CommittedEntry(entry, entries[0].certificate), *entries[1:]]
         segment = Segment(tuple(entries), decisions if is_complete else ())
         return EntriesReply(segment, fork.evidence if fork else None, omitted_hash)
+
+    def _has_later_results(self, key: Key, entry: Entry) -> bool:
+        """Return whether a closing entry repeats results from after the removal of the former evaluator `key`.
+
+        A finished study's round has no deadline, so those can span years.
+        """
+        history = self._replica.history
+        if key not in history.state.former_evaluators or self._replica.is_participant(key):
+            return False
+        removal_round, decision_count = history.get_removal_end(key)
+        if not (history.state.final_round < entry.round == removal_round and decision_count <= len(entry.decisions)):
+            return False
+        batches = *(decision.commands for decision in entry.decisions[decision_count:]), entry.commands
+        return any(is_data_operation(command.operation) for commands in batches for command in commands)
 
     async def _run_action(self, action: _ConcurrentAction) -> None:
         result = None

@@ -12,7 +12,8 @@
 Only members, learners and evaluators may use relays and send large frames.
 
 A member that the consortium has removed gets no published model, and may sign only what its removal needs. A finished
-study of format 5 cannot remove it, and so treats it as a former member whose messages never arrive.
+study of format 5 cannot remove it, and so treats it as a former member whose messages never arrive. Such a
+member never gets the entry of that study's upgrade, which repeats the decisions since the finish.
 """
 
 import functools
@@ -127,9 +128,17 @@ class Gateway:
         reply = await self._refuse_on_error(functools.partial(self._serve_request, source, request))
         if isinstance(reply, BulkReply):
             return BulkReply(functools.partial(self._refuse_on_error, reply.produce))
-        if isinstance(reply, EntriesReply) and self._is_disconnected(source):
-            return EntriesReply(Segment(reply.segment.entries, ()), None)
-        return reply
+        return self._restrict_entries(source, reply) if isinstance(reply, EntriesReply) else reply
+
+    def _restrict_entries(self, key: Key, reply: EntriesReply) -> EntriesReply:
+        entries, final_round = reply.segment.entries, self._history.state.final_round
+        if self._is_upgrade_withheld(key):
+            if any(item.entry.round > final_round and not item.entry.rules.has_closing_entries for item in entries):
+                return EntriesReply(Segment(tuple(item for item in entries if item.entry.round <= final_round)), None)
+        return EntriesReply(Segment(entries, ()), None) if self._is_disconnected(key) else reply
+
+    def _is_upgrade_withheld(self, key: Key) -> bool:
+        return self._history.state.closing_entry_count > 0 and self._get_consortium().has_left_before_upgrade(key)
 
     def _is_disconnected(self, key: Key) -> bool:
         return self._get_consortium().is_disconnected(key)
@@ -164,6 +173,8 @@ class Gateway:
     def _is_permitted(self, source: Key, request: Request) -> bool:
         members = self._history.state.members
         if self._replica.replication.fork is not None and not isinstance(request, EntriesRequest):
+            return False
+        if isinstance(request, CheckpointRequest) and self._is_upgrade_withheld(source):
             return False
         if source in members:
             if isinstance(request, ForwardedRequest):

@@ -118,12 +118,18 @@ class EntryBuilder:
         return self._choose_value(entry, deadline, now)
 
     def _build_closing_entry(self, deadline: float, now: float) -> Entry | None:
-        state, is_log_full = self._history.state, self._has_records_beyond_limit(now)
-        if not (is_log_full or self._environment.get_pending().applicable):
+        state = self._history.state
+        # A removed evaluator that is offline needs this entry as the proof, and gets none that has later results.
+        removals = (item.removal for item in state.former_evaluators.values())
+        has_removal = not state.is_closed and any(item and item.round > state.round for item in removals)
+        is_due = has_removal or self._has_records_beyond_limit(now)
+        if not (is_due or self._environment.get_pending().applicable):
             self.required_model = self._handover_started_at = None
             return None
         entry = self._build_entry(ModelId(state.model_hash, state.manifest_hash), None, deadline, now)
-        return entry if entry and (is_log_full or entry.proposals) else None
+        if entry and has_removal:
+            return replace(entry, commands=())
+        return entry if entry and (is_due or entry.proposals) else None
 
     def _choose_value(self, entry: Entry | None, deadline: float, now: float) -> Entry | Decision | None:
         if entry is None and (self.planner.plan.stall or not self._history.state.is_training):
