@@ -101,6 +101,24 @@ def test_change_of_one_weight_between_two_steps_is_refused(start_fake_peer, seri
         callback.close()
 
 
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_swap_through_a_flat_vector_is_accepted(start_fake_peer, serialize_model, dtype):
+    """The single slope gives the matrix an odd storage offset in the vector."""
+    model = torch.nn.Sequential(torch.nn.PReLU(), torch.nn.Linear(256, 256)).to(dtype)
+    peer = start_fake_peer(serialize_model(model), auto_commit=True)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    callback, inputs = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1), torch.ones(256)
+    callback.on_train_begin()
+    with contextlib.closing(callback):
+        vector = torch.nn.utils.parameters_to_vector(model.parameters()).detach()
+        for values in (vector / 2, vector):
+            torch.nn.utils.vector_to_parameters(values, model.parameters())
+        model(inputs.to(dtype)).sum().backward()
+        optimizer.step()
+        callback.on_batch_end()
+    assert list(peer.updates) == [1]
+
+
 def test_hook_may_call_eval_on_a_module_whose_root_is_in_evaluation_mode(start_fake_peer, serialize_model):
     model = create_network()
     peer = start_fake_peer(serialize_model(model), auto_commit=True)

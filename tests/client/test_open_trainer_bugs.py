@@ -105,6 +105,30 @@ def test_only_a_reset_replaces_the_training_of_a_local_buffer(peer, step_count, 
     assert "zero_" not in vars(torch.Tensor)
 
 
+@pytest.mark.parametrize(
+    "name", ["offset", pytest.param("count", marks=mark_open_bug("a write through .data moves no version counter"))]
+)
+def test_backup_that_is_restored_through_data_keeps_the_training(start_fake_peer, serialize_model, name):
+    (model := create_model()).offset = torch.nn.Parameter(torch.zeros(2))
+    peer = start_fake_peer(serialize_model(model, ["count", "offset"]), auto_commit=True)
+    optimizer, tensor = torch.optim.SGD(model.parameters(), lr=1), getattr(model, name)
+    callback = SwarmCallback(
+        model, peer.site_directory, sample_count=1, sync_frequency=2, local_tensors=["count", "offset"]
+    )
+    callback.on_train_begin()
+    (model(torch.ones(1)) - model.offset).sum().backward()
+    optimizer.step()
+    model.count += 1
+    callback.on_batch_end()
+    with callback.use_committed_model():
+        backup = tensor.data.clone()
+        tensor.data.zero_()
+        tensor.data.copy_(backup)
+    values = tensor.detach().clone()
+    callback.close()
+    assert values.eq(1).all()
+
+
 @pytest.mark.slow
 def test_compiled_function_may_fill_a_tensor_in_a_validation(peer):
     model, _, callback, train_step = start_trainer(peer, sync_frequency=2)

@@ -172,7 +172,8 @@ class Replica:
             changed_names = set() if self._is_holding else self.local_state.list_changed_names()
             load_tensors(self._module, committed_state)
             state = get_state(self._module) if changed_names else {}
-            resets = ResetWatcher({name: state[name] for name in changed_names & committed_state.keys()})
+            watched_state = {name: state[name] for name in changed_names & committed_state.keys()}
+            resets = ResetWatcher(watched_state, self._module.parameters())
         replaced_names: set[str] = set()
         try:
             with (

@@ -237,7 +237,10 @@ def _view_as_array(view: torch.Tensor) -> NDArray[np.uint8]:
 def sum_bytes(tensor: torch.Tensor) -> torch.Tensor:
     """The sum wraps around. A wider result than the elements' would need a converted copy of the tensor."""
     values = view_bytes(_order_by_stride(tensor).contiguous())
-    size = next(size for size in _INTEGER_DTYPES if (len(values) | int(values.storage_offset())) % size == 0)
+    size = next(size for size in _INTEGER_DTYPES if len(values) % size == 0)
+    if values.storage_offset() % size:
+        # The sum must not depend on the offset, which `vector_to_parameters` changes.
+        values = values.clone()
     return values.view(_INTEGER_DTYPES[size]).sum(dtype=_INTEGER_DTYPES[size]).long()
 
 

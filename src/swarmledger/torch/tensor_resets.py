@@ -4,7 +4,7 @@ A comparison misses a reset to the committed values, and cannot tell other reset
 also counts a clamp. See journal/bug-trained-local-tensors-are-lost.md.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
@@ -15,10 +15,11 @@ from swarmledger.torch.state import Tensors
 
 
 class ResetWatcher:
-    def __init__(self, tensors: Tensors) -> None:
+    def __init__(self, tensors: Tensors, parameters: Iterable[torch.Tensor]) -> None:
         self.reset_names: set[str] = set()
         self._tensors = {name: value for name, value in tensors.items() if _is_plain(value) and value.numel()}
         self._addresses = {name: value.data_ptr() for name, value in self._tensors.items()}
+        self._parameter_addresses = {item.data_ptr() for item in parameters if _is_plain(item)} if tensors else set()
         self._last_resets: dict[str, tuple[float, int]] = {}
         """The constant, and the tensor's version after the write."""
 
@@ -56,7 +57,9 @@ class ResetWatcher:
             for name, value in self._tensors.items():
                 if (self._addresses[name], value.nbytes) == (tensor.data_ptr(), tensor.nbytes):
                     self.reset_names.add(name)
-                    self._last_resets[name] = constant, value._version
+                    # `.data` has its own version counter, so a parameter's restored backup would go unnoticed.
+                    if tensor.data_ptr() not in self._parameter_addresses or tensor._version == value._version:
+                        self._last_resets[name] = constant, value._version
 
 
 def _is_plain(tensor: torch.Tensor) -> bool:
