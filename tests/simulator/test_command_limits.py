@@ -10,6 +10,7 @@ from swarmledger.ledger.commands.privacy_records import ReserveSteps
 from swarmledger.ledger.commands.records import ChangeApprovals, Command, SetAddress
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
 from swarmledger.peer.evaluations import submit_evaluation
+from swarmledger.replica.command_limits import CommandLimits
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_model_copies import replace_disk, wait_until_voting
 from tests.simulator.test_proposal_requests import list_states, propose_at_sites, send_request
@@ -129,9 +130,12 @@ def test_limit_of_a_finished_study_blocks_no_approval_address_or_new_disk(name, 
     assert_scenario_passes(run_scenario, 3, max_rounds=1)
 
 
-def test_each_site_has_its_own_budget_beyond_the_limit_and_reservations_get_half(monkeypatch):
-    """In format 6, the full log would end the paused round, which renews the budgets."""
-    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", 5)
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_each_site_has_its_own_budget_beyond_the_limit_and_reservations_get_half(monkeypatch, format_version):
+    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", format_version)
+    if format_version == 6:
+        # The full log would end the paused round, which renews the budgets.
+        monkeypatch.setattr(CommandLimits, "may_end_round", lambda limits, commands: False)
 
     async def run_scenario(study):
         tuning.MAX_ROUND_COMMAND_BYTES, tuning.CONTROL_COMMAND_BYTES = 0, 3 * 1000
