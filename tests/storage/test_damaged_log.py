@@ -18,7 +18,7 @@ from swarmledger.consensus.recovery import DistrustCause
 from swarmledger.errors import RequestError
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
-from swarmledger.storage import data_directory, database_files, votes
+from swarmledger.storage import data_directory, database_files, disk, votes
 from swarmledger.storage.data_directory import confirm_data_directory, initialize_data_directory
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
@@ -340,6 +340,27 @@ def test_verify_reports_a_copy_that_lacks_its_last_commit(tmp_path, damage_log):
     site = create_crashed_site(tmp_path / "site", Study(), damage_log)
     copy_path = shutil.copytree(site.path, tmp_path / "copy", ignore=shutil.ignore_patterns(INDEX_NAME))
     assert "data/last-commit" in CliRunner().invoke(verify_command, [str(copy_path), "--json"]).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="last-commit is not synced")
+def test_truncated_log_is_damage_after_a_power_loss(tmp_path, monkeypatch):
+    """The record of a commit survives the power loss only if it was synced."""
+    sync_count, write_record = 0, disk.write_last_commit
+
+    def count_sync(_):
+        nonlocal sync_count
+        sync_count += 1
+
+    def write_synced_record(data_path, position):
+        previous_count = sync_count
+        write_record(data_path, position)
+        if sync_count == previous_count:
+            (data_path / LAST_COMMIT_NAME).unlink()
+
+    monkeypatch.setattr("os.fsync", count_sync)
+    monkeypatch.setattr("os.fdatasync", count_sync)
+    monkeypatch.setattr(disk, "write_last_commit", write_synced_record)
+    assert read_database_error(create_crashed_site(tmp_path / "site", Study(), lambda log: log[:-FRAME_BYTES]))
 
 
 def test_garbled_salts_are_damage_in_a_copy(tmp_path):
