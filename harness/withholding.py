@@ -83,12 +83,17 @@ def list_withholding_errors(
             allowed |= _find_exposures(unshrunk, limits, is_certain=False)
             if _has_too_few_unattenuated_sites(entry, unshrunk, limits, is_certain=False):
                 allowed.add("too_few_sites")
-            if _has_too_few_unattenuated_sites(entry, trained, limits, is_certain=True):
+            has_attenuation_rule = entry.get("format_version", 2) >= 6
+            if has_attenuation_rule and _has_too_few_unattenuated_sites(entry, trained, limits, is_certain=True):
                 required.add("too_few_sites")
             selected = [item.select_matrix(name) for item in repeats]
             may_expose, must_expose = _check_differences(
                 entry, name, base_model[name], updates, selected, limits, runs[name]
             )
+            if has_attenuation_rule and not may_expose:
+                may_expose, _ = _check_differences(
+                    entry, name, base_model[name], updates, selected, limits, runs[name], omits_attenuated=True
+                )
             allowed |= {"repeated_update"} if may_expose else set()
             required |= {"repeated_update"} if must_expose else set()
             allowed |= {"inaccurate"} if _may_be_inaccurate(scale, runs[name], changes[name]) else set()
@@ -254,9 +259,23 @@ def _has_too_few_unattenuated_sites(
     entry: Mapping[str, Any], changes: _Changes, limits: WithholdingLimits, *, is_certain: bool
 ) -> bool:
     """Return whether a group with an attenuated change has fewer than k others, certainly or else possibly."""
-    clip_factors = np.array([get_step_scale(entry, item | {"step_scale": 1.0}) for item in entry["updates"]])
+    all_attenuated = _find_attenuated_changes(entry, changes, is_certain=is_certain)
+    for group in set(changes.groups[all_attenuated]):
+        is_member = changes.groups == group
+        bounds = changes.lower[is_member], changes.upper[is_member]
+        largest, others = bounds if is_certain else bounds[::-1]
+        is_counted = others > largest.max() / (limits.max_distance_ratio or np.inf)
+        if np.count_nonzero(is_counted & ~all_attenuated[is_member]) < limits.min_count:
+            return True
+    return False
+
+
+def _find_attenuated_changes(entry: Mapping[str, Any], changes: _Changes, *, is_certain: bool) -> Array:
+    changed = [item for item in entry["updates"] if item.get("distance") != 0]
+    clip_factor = max((get_step_scale(entry, item | {"step_scale": 1.0}) for item in changed), default=1.0)
     all_weights = changes.weights * [get_step_scale(entry, item) for item in entry["updates"]]
-    unlimited_weights = clip_factors * [item["sample_count"] for item in entry["updates"]]
+    unlimited_weights = clip_factor * np.array([item["sample_count"] for item in entry["updates"]])
+    is_attenuated = np.zeros(len(all_weights), bool)
     for group in set(changes.groups):
         is_member = changes.groups == group
         weights, counts = all_weights[is_member], changes.weights[is_member]
@@ -266,11 +285,9 @@ def _has_too_few_unattenuated_sites(
         bounds = changes.lower[is_member], changes.upper[is_member]
         largest, others = bounds if is_certain else bounds[::-1]
         factors = counts / np.where(references > 0, references, 1.0)
-        is_attenuated = is_limited & (_MAX_ATTENUATION * others * factors < (largest * factors)[~is_limited].max())
-        is_counted = others > largest.max() / (limits.max_distance_ratio or np.inf)
-        if is_attenuated.any() and np.count_nonzero(is_counted & ~is_attenuated) < limits.min_count:
-            return True
-    return False
+        min_change = (largest * factors)[~is_limited].max() / _MAX_ATTENUATION
+        is_attenuated[is_member] = is_limited & (others * factors < min_change)
+    return is_attenuated
 
 
 def _check_differences(
@@ -281,6 +298,8 @@ def _check_differences(
     repeats: Sequence[Repeats],
     limits: WithholdingLimits,
     runs: Sequence[Run] = (),
+    *,
+    omits_attenuated: bool = False,
 ) -> tuple[bool, bool]:
     """Return whether repeated updates possibly, and whether they certainly, leave the matrix too few contributors."""
 
@@ -289,6 +308,10 @@ def _check_differences(
     ) -> list[Contributors]:
         unscaled = {**fields, "merge": "mean", "updates": [item | {"step_scale": 1.0} for item in fields["updates"]]}
         lower, upper, *_ = _measure_trained_changes(unscaled, name, base, tensors, runs)
+        if omits_attenuated:
+            changes = _measure_trained_changes(fields, name, base, tensors, runs)
+            lower = lower * ~_find_attenuated_changes(fields, changes, is_certain=False)
+            upper = upper * ~_find_attenuated_changes(fields, changes, is_certain=True)
         return [item for item in list_contributors(fields, lower, upper, max_ratio) if item.possible]
 
     if any(item.earlier.updates is None and not item.earlier.has_same_members for item in repeats):

@@ -19,4 +19,4 @@ All were weighed without a prototype.
 
 ## Not covered
 
-The rules for [repeated updates](../spec/repeated-updates.md) count the contributors of a difference without this attenuation. `clipped_mean` attenuates in the same way in every format.
+This fix missed [`clipped_mean`](bug-clipped-site-does-not-hide-other-sites.md) and [the differences of sums](bug-attenuated-matrix-counts-in-a-difference.md).

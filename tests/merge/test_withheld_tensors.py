@@ -54,7 +54,7 @@ class SecureRound:
         names = [state.members.get_member(key).name for key in study.keys[: len(updates)]]
         self.ring = RoundRing(state, RingRound(BASE, []).layout)
         options = {"code_bits": self.ring.codec.code_bits, "format_version": state.format_version}
-        self.arithmetic = RingRound(BASE, updates, sample_counts, names=names, **options)
+        self.arithmetic = RingRound(BASE, updates, sample_counts, state.settings.clip_distance, names=names, **options)
         self.arithmetic.groups = dict(zip(names, map(state.members.get_group_index, study.keys), strict=False))
         headers = tuple(
             replace(study.create_update(index), matrix_distance=measure_matrix_distance(update), **profile._asdict())
@@ -226,6 +226,24 @@ def test_tensor_that_a_weight_limit_attenuates_hides_no_other_site(site_count, h
     assert "head.weight" not in secure_round.list_unchanged_tensors()
     with pytest.raises(LedgerError, match="would expose a site") if expected_names else contextlib.nullcontext():
         secure_round.check_scale(replace(secure_round.scale, withheld_tensors={}))
+
+
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_tensor_that_clipping_attenuates_hides_no_other_site(format_version):
+    """A voter of format 5 also accepts the scale of release 0.5.0, which merges it."""
+    study = create_study(3, merge="clipped_mean", clip_distance=0.4, format_version=format_version)
+    updates = [create_update_with_diverged_head(300), create_update(1), create_update(2)]
+    secure_round = SecureRound(study, updates, [100] * 3)
+    assert secure_round.list_unchanged_tensors() == ["body.weight", "body.bias", "head.bias"]
+    with pytest.raises(LedgerError, match="would expose a site") if format_version == 6 else contextlib.nullcontext():
+        secure_round.check_scale(replace(secure_round.scale, withheld_tensors={}))
+
+
+@pytest.mark.parametrize("has_unchanged_update", [False, True])
+def test_clip_factor_that_all_changed_updates_share_attenuates_nothing(has_unchanged_update):
+    study = create_study(4, merge="clipped_mean", clip_distance=0.003, min_updates=3)
+    updates = [*map(create_update, range(3)), *[BASE] * has_unchanged_update]
+    assert SecureRound(study, updates, [100, 100, 2000, 1][: len(updates)]).scale.withheld_tensors == {}
 
 
 def test_sites_that_dominate_one_matrix_each_change_no_float():

@@ -5,7 +5,10 @@ import pytest
 import safetensors.numpy
 
 from harness.reference_ring import reproduce_model
+from harness.repeated_updates import EarlierRound
 from harness.weight_limits import LIMIT_FIELDS, compute_limit_fields
+from harness.withholding import WithholdingLimits, list_withholding_errors
+from tests.consortium.test_previous_release import old_command  # noqa: F401
 from tests.peer.test_contributions import SETTINGS, list_reasons, load_model, revert_to_initial_model, submit_weights
 
 BASE = {
@@ -83,3 +86,50 @@ def test_repeated_sum_with_a_limited_weight_is_merged_after_a_revert(create_clus
     revert_to_initial_model(cluster, cluster.peers)
     repeated, repeated_step_size = submit_steps(cluster, step_sizes, sample_counts)
     assert list_reasons(repeated) == [] and repeated_step_size == pytest.approx(step_size, rel=0.01)
+
+
+CLIPPING = {"merge": "clipped_mean", "clip_distance": 0.12}
+
+
+def list_withheld_tensors_after_revert(create_cluster, step_sizes, **options):
+    """Site 0 has `step_sizes` in its head before and after a revert. Site 2 then stops, and sites 3 and 4 repeat.
+
+    Only the step of site 0 hides that of site 2 from site 1, in the difference of the two sums.
+    """
+    base, generator = {"weight": BASE["weight"], "head": BASE["weight"]}, np.random.default_rng(2)
+    cluster = create_cluster(5, weights=base, secure_aggregation=True, min_updates=3, **options, **SETTINGS)
+
+    def create_update(head_size=1):
+        sizes = {"weight": 1e-3, "head": 1e-3 * head_size}
+        return {name: (base[name] + generator.normal(0, size, (64, 64))).astype("f4") for name, size in sizes.items()}
+
+    def submit_updates(updates):
+        round_number = cluster.get_committed_round() + 1
+        for peer, update in zip(cluster, updates, strict=True):
+            submit_weights(peer, round_number, update)
+        cluster.wait_for_round(round_number)
+        return cluster[0].get_entry(round_number)
+
+    first = [create_update(size) for size in (step_sizes[0], 1, 1, 1, 1)]
+    earlier_round = EarlierRound(submit_updates(first), first, 1000, has_same_members=True)
+    revert_to_initial_model(cluster, cluster.peers)
+    second = [create_update(step_sizes[1]) if step_sizes[1] else base, create_update(), base, *first[3:]]
+    entry = submit_updates(second)
+    assert list(list_withholding_errors(entry, base, second, WithholdingLimits(3, 1000, [earlier_round]))) == []
+    return entry["ring_scale"].get("withheld_tensors", {})
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("step_sizes", "settings", "is_exposed"),
+    [((100, 100), {}, True), ((100, 0), {}, True), ((100, 100), CLIPPING, True), ((100, 1), {}, False)],
+)
+def test_attenuated_matrix_hides_no_other_site_in_a_difference(create_cluster, step_sizes, settings, is_exposed):
+    expected = {"weight": "repeated_update"} if is_exposed else {}
+    assert list_withheld_tensors_after_revert(create_cluster, step_sizes, **settings) == expected
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header of format 5 has no unattenuated_counts")
+def test_clipped_matrix_hides_no_other_site_in_a_difference_of_format_5(create_cluster, old_command):  # noqa: F811
+    assert list_withheld_tensors_after_revert(create_cluster, (100, 100), founder_command=old_command, **CLIPPING)

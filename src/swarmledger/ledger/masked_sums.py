@@ -32,6 +32,8 @@ class EarlierSum(Record, frozen=True):
     `is_overlapping` says that a sum of another round, and no multiple of this one, has an update of this sum's round,
     or a similar one. It is None before format 4.
     `repeated_matrices` has the indices of the matrices that repeat, at `weight_ratio`, in an update that does not.
+    `unattenuated_counts` is `matrix_counts` without the attenuated changes. It is empty if there are none, and before
+    format 6.
     """
 
     round: int
@@ -49,6 +51,7 @@ class EarlierSum(Record, frozen=True):
     deviation_level: int = 0
     is_overlapping: bool | None = None
     repeated_matrices: tuple[int, ...] = ()
+    unattenuated_counts: tuple[int, ...] = ()
 
     @property
     def is_repeated_or_similar(self) -> bool:

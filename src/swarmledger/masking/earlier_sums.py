@@ -24,8 +24,8 @@ from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.update_weights import WeightLimits, compute_weight_limits, limit_weight_ratios
-from swarmledger.masking.matrix_differences import add_matrix_counts
-from swarmledger.masking.ring import has_format_2_scale
+from swarmledger.masking.matrix_differences import compute_matrix_counts, omit_attenuated_matrices
+from swarmledger.masking.ring import has_format_2_scale, weigh_masked_list
 from swarmledger.masking.seeds import round_up_distance
 from swarmledger.masking.sketches import (
     MAX_REPEAT_DISTANCE,
@@ -339,8 +339,20 @@ def list_earlier_sums(
         records = [replace(item, is_repeated=is_near_repeat, repeated_matrices=equal_matrices) for item in records]
     if masked_list is None or has_format_2_scale(masked_list):
         return records
-    arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio
-    return [add_matrix_counts(record, *arguments) for record in records]
+    unattenuated = masked_list
+    if history.state.rules.limits_update_weights:
+        weighted_updates = weigh_masked_list(masked_list, members, settings, layout)
+        unattenuated = replace(masked_list, updates=omit_attenuated_matrices(updates, weighted_updates))
+    arguments = members, get_ring_layout(layout), settings.max_distance_ratio
+
+    def add_matrix_counts(record: EarlierSum) -> EarlierSum:
+        counts, unattenuated_counts = (
+            compute_matrix_counts(record, listed.signer, item, *arguments) for item in (masked_list, unattenuated)
+        )
+        record = replace(record, matrix_counts=counts)
+        return record if unattenuated_counts == counts else replace(record, unattenuated_counts=unattenuated_counts)
+
+    return [*map(add_matrix_counts, records)]
 
 
 def _compute_weight_limits(history: History, entry: Entry, updates: Sequence[UpdateHeader]) -> WeightLimits:

@@ -5,7 +5,7 @@ at hand, so each header declares who contributed to each matrix of its earlier s
 """
 
 import collections
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,22 +17,40 @@ from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.sum_combinations import SumId, SumRecords, count_combination_contributors
-from swarmledger.merge.ring.scale import create_decay_mask, decode_scale
+from swarmledger.merge.ring.scale import WeightedUpdates, create_decay_mask, decode_scale
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.ring.summary import decode_summaries
-from swarmledger.merge.ring.withholding import ExposureRule, find_significant_changes
+from swarmledger.merge.ring.withholding import ExposureRule, find_attenuated_matrices, find_significant_changes
 
 
-def add_matrix_counts(
+def compute_matrix_counts(
     record: EarlierSum, key: Key, masked_list: MaskedList, members: MemberSet, layout: RingLayout, max_ratio: float
-) -> EarlierSum:
+) -> tuple[int, ...]:
     """`record` is for a sum of `masked_list`, which has an update of `key`. The other arguments are of its round."""
     updates = _select_group(masked_list.updates, members, record.group_index)
     is_contributor = find_significant_changes(_decode_trained_norms(updates, layout), max_ratio)
     withheld = decode_scale(masked_list.scale).withheld_tensors
     is_contributor &= np.array([name not in withheld for name in layout.matrix_names], bool)
     own_row = is_contributor[[update.signer for update in updates].index(key)]
-    return replace(record, matrix_counts=tuple((2 * is_contributor.sum(axis=0) + own_row).tolist()))
+    return tuple((2 * is_contributor.sum(axis=0) + own_row).tolist())
+
+
+def omit_attenuated_matrices(updates: Iterable[UpdateHeader], weighted: WeightedUpdates) -> tuple[UpdateHeader, ...]:
+    """Return the headers in which no attenuated change contributes, to this sum or to an earlier one.
+
+    `weighted` has a row for each of `updates`.
+    """
+    return tuple(
+        replace(
+            update,
+            decayed_matrices=(*update.decayed_matrices, *np.flatnonzero(row).tolist()),
+            earlier_sums=tuple(
+                replace(record, matrix_counts=record.unattenuated_counts or record.matrix_counts)
+                for record in update.earlier_sums
+            ),
+        )
+        for update, row in zip(updates, find_attenuated_matrices(weighted), strict=True)
+    )
 
 
 def find_repeated_matrices(

@@ -7,16 +7,17 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, MaskedList, UpdateHeader
+from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.update_weights import limit_weight_ratios
-from swarmledger.masking.matrix_differences import find_repeated_matrices
+from swarmledger.masking.matrix_differences import find_repeated_matrices, omit_attenuated_matrices
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits, find_inaccurate_matrices
 from swarmledger.merge.ring.lanes import EXTENDED_CODE_BITS, NARROW_CODE_BITS
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, check_range, decode_scale, encode_scale
-from swarmledger.merge.ring.segments import RingLayout
 from swarmledger.merge.ring.withholding import ExposureRule, omit_shrunk_steps
 from swarmledger.merge.schema import SchemaError
 
@@ -79,7 +80,7 @@ class RoundRing:
         self._previous_profiles: dict[str, UpdateProfile] = {}
         known_counts: dict[str, int] = {}
         if state.previous_masked_list and previous_scale:
-            self._previous_profiles = self._list_profiles(state.previous_masked_list.updates)
+            self._previous_profiles = _list_profiles(state.previous_masked_list.updates, members)
             recorded_counts = previous_scale.sample_counts
             known_counts = {name: count for name, count in recorded_counts.items() if name in self._groups}
             known_counts |= {
@@ -90,6 +91,7 @@ class RoundRing:
         code_bits = EXTENDED_CODE_BITS if self._was_extended else choose_code_bits(known_counts, self._groups)
         self._exposure_rule = ExposureRule(state.contribution_rule.min_group_updates, settings.max_distance_ratio)
         self._has_row_flags = state.rules.has_row_flags
+        self._requires_attenuation_rule = state.rules.limits_update_weights
         self._requires_shrinkage_rule = state.rules.requires_shrinkage_rule
         self._fitter = ScaleFitter(code_bits, self._groups, known_counts, self._has_row_flags)
         may_start_narrow = not (known_counts or self._was_extended) and layout.data_size >= MIN_NARROW_START_BYTES
@@ -140,7 +142,10 @@ class RoundRing:
             raise SchemaError(f"the scale's index_sites are {scale.index_sites}, expected {expected}")
         if scale.format_version >= 4:
             rule = self._exposure_rule
-            repeated_names = self._find_repeated_matrices(masked_list.updates, updates.layout)
+            repeated_names = self._find_repeated_matrices(masked_list.updates, updates)
+            if not self._requires_attenuation_rule:
+                # A leader of 0.5.0 counts every clipped change.
+                updates = updates._replace(unlimited_weights=updates.weights)
             reasons = rule.find_exposed_matrices(updates) | rule.find_exposed_vectors(updates)
             if self._requires_shrinkage_rule:
                 unshrunk = omit_shrunk_steps(updates)
@@ -195,7 +200,7 @@ class RoundRing:
             )
         if is_final:
             rule = self._exposure_rule
-            repeated_names = self._find_repeated_matrices(updates, weighted_updates.layout)
+            repeated_names = self._find_repeated_matrices(updates, weighted_updates)
             withheld = rule.find_withheld_tensors(scale, weighted_updates, repeated_names)
             needs_extended_codes = scale.needs_extended_codes or "inaccurate" in withheld.values()
             if scale.code_bits == EXTENDED_CODE_BITS:
@@ -254,19 +259,35 @@ class RoundRing:
                 scale.step_scales[name] = limit.step_scale
         return scale
 
-    def _find_repeated_matrices(self, updates: Collection[UpdateHeader], layout: RingLayout) -> list[str]:
-        weighted = limit_weight_ratios(updates, self._contribution_rule.compute_weight_limits(updates))
-        return find_repeated_matrices(weighted, self._members, layout, self._exposure_rule)
+    def _find_repeated_matrices(self, updates: Collection[UpdateHeader], weighted: WeightedUpdates) -> list[str]:
+        """An attenuated change must be hidden but hides no other, so the rule applies both with and without it."""
+        headers = limit_weight_ratios(updates, self._contribution_rule.compute_weight_limits(updates))
+        arguments = self._members, weighted.layout, self._exposure_rule
+        names = find_repeated_matrices(headers, *arguments)
+        if self._requires_attenuation_rule and any(update.earlier_sums for update in headers):
+            if (unattenuated := [*omit_attenuated_matrices(headers, weighted)]) != headers:
+                names += find_repeated_matrices(unattenuated, *arguments)
+        return names
 
     def _weigh_updates(self, updates: Iterable[UpdateHeader], scale: RingScale | None) -> WeightedUpdates:
-        return self.codec.weigh_updates(self._list_profiles(updates), self._groups, scale)
+        return self.codec.weigh_updates(_list_profiles(updates, self._members), self._groups, scale)
 
-    def _list_profiles(self, updates: Iterable[UpdateHeader]) -> dict[str, UpdateProfile]:
-        members = self._members
-        return {
-            members.get_member(item.signer).name: UpdateProfile(
-                item.sample_count, item.distance, item.amplitudes, item.decayed_matrices
-            )
-            for item in updates
-            if item.signer in members
-        }
+
+def weigh_masked_list(
+    masked_list: MaskedList, members: MemberSet, settings: StudySettings, layout: ModelLayout
+) -> WeightedUpdates:
+    """`members` and `settings` are those of the list's round."""
+    scale = decode_scale(masked_list.scale)
+    codec = RingCodec(layout, settings.merge, settings.clip_distance, b"", scale.code_bits)
+    groups = {member.name: members.get_group_index(member.key) for member in members}
+    return codec.weigh_updates(_list_profiles(masked_list.updates, members), groups, scale)
+
+
+def _list_profiles(updates: Iterable[UpdateHeader], members: MemberSet) -> dict[str, UpdateProfile]:
+    return {
+        members.get_member(item.signer).name: UpdateProfile(
+            item.sample_count, item.distance, item.amplitudes, item.decayed_matrices
+        )
+        for item in updates
+        if item.signer in members
+    }

@@ -182,6 +182,8 @@ class RingCodec:
             name: self._compute_weight(name, item.sample_count, item.distance, scale) for name, item in profiles.items()
         }
         weights = np.array([weight for _, weight in pairs.values()])
+        min_distance = min((item.distance for item in profiles.values() if item.distance), default=0.0)
+        _, max_clip_factor = self._compute_weight("", 1, min_distance, None)
         summaries = decode_summaries(self._ring_layout, [item.amplitudes for item in profiles.values()])
         decayed_matrices = [item.decayed_matrices for item in profiles.values()]
         return WeightedUpdates(
@@ -191,9 +193,7 @@ class RingCodec:
             create_decay_mask(self._ring_layout, decayed_matrices),
             create_shrinkage_mask(self._ring_layout, decayed_matrices),
             weights,
-            np.array(
-                [self._compute_weight("", item.sample_count, item.distance, None)[1] for item in profiles.values()]
-            ),
+            max_clip_factor * np.array([item.sample_count for item in profiles.values()]),
             *(weights[:, None] * figures for figures in summaries),
         )
 

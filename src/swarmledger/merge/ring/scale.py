@@ -59,7 +59,8 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
 class WeightedUpdates(NamedTuple):
     """The summaries of a list, multiplied by the updates' weights. Each array has a row for each update.
 
-    `weights` are those factors, and `unlimited_weights` the ones that the updates would have without a weight limit.
+    `weights` are those factors, and `unlimited_weights` the ones that the updates would have without a weight limit,
+    and with the clip factor of the nearest changed update.
     """
 
     layout: RingLayout

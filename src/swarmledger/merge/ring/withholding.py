@@ -38,13 +38,13 @@ class ExposureRule(NamedTuple):
         """Return the matrices whose sum in some group has too few contributors, or is nearly one site's change."""
         sample_counts = np.array([*updates.sample_counts.values()], np.float64)
         trained_norms = np.where(updates.is_decayed, 0.0, updates.norms)
+        is_attenuated = find_attenuated_matrices(updates)
         reasons: dict[int, WithholdingReason] = {}
         for group_index in np.unique(updates.group_indices):
             is_in_group = updates.group_indices == group_index
             changes = trained_norms[is_in_group] / sample_counts[is_in_group, None]
             is_significant = find_significant_changes(changes, self.max_change_ratio)
-            is_attenuated = _find_attenuated_changes(updates, is_in_group, trained_norms, 1)
-            counts = np.count_nonzero(is_significant & ~is_attenuated, axis=0)
+            counts = np.count_nonzero(is_significant & ~is_attenuated[is_in_group], axis=0)
             norms = np.sort(trained_norms[is_in_group], axis=0)
             other_norms = sum(norms[:-1], np.zeros(norms.shape[1]))
             for index in np.flatnonzero(norms[-1] > MAX_DOMINANCE_RATIO * other_norms).tolist():
@@ -94,13 +94,24 @@ class ExposureRule(NamedTuple):
         return withheld
 
 
+def find_attenuated_matrices(updates: WeightedUpdates) -> NDArray[np.bool]:
+    """The result has a row for each update, and a column for each matrix."""
+    trained_norms = np.where(updates.is_decayed, 0.0, updates.norms)
+    is_attenuated = np.zeros(trained_norms.shape, bool)
+    for group_index in np.unique(updates.group_indices):
+        is_in_group = updates.group_indices == group_index
+        is_attenuated[is_in_group] = _find_attenuated_changes(updates, is_in_group, trained_norms, 1)
+    return is_attenuated
+
+
 def _find_attenuated_changes(
     updates: WeightedUpdates, is_in_group: NDArray[np.bool], figures: FloatArray, resolution: float
 ) -> NDArray[np.bool]:
-    """Return, for each update of a group and each column of `figures`, whether a weight limit leaves it too small.
+    """Return, for each update of a group and each column of `figures`, whether its weight leaves it too small.
 
-    A limit applies to all tensors of an update, also to those that did not cause it. Only the part of a limit that
-    lowers a weight below the group's largest counts. The ratio of two `figures` is known up to the factor `resolution`.
+    A weight limit or a clip factor applies to all tensors of an update, also to those that did not cause it. Only the
+    part that lowers a weight below the group's largest counts. The ratio of two `figures` is known up to the factor
+    `resolution`.
     """
     weights, unlimited_weights = updates.weights[is_in_group], updates.unlimited_weights[is_in_group]
     reference_weights = np.minimum(unlimited_weights, weights.max())
