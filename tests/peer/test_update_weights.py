@@ -88,6 +88,17 @@ def test_repeated_sum_with_a_limited_weight_is_merged_after_a_revert(create_clus
     assert list_reasons(repeated) == [] and repeated_step_size == pytest.approx(step_size, rel=0.01)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit also scales the step to zero")
+def test_weight_that_every_site_prunes_is_zero_beside_a_scaled_step(create_cluster):
+    cluster, generator = create_cluster(3, weights=BASE, **SETTINGS), np.random.default_rng(3)
+    for peer, size in zip(cluster, [300, 1, 1], strict=True):
+        weight = (BASE["weight"] + generator.normal(0, 1e-3 * size, (64, 64))).astype("f4")
+        weight[0, :8] = 0
+        submit_weights(peer, 1, BASE | {"weight": weight})
+    cluster.wait_for_round(1)
+    assert not load_model(cluster[0], 1)["weight"][0, :8].any()
+
+
 CLIPPING = {"merge": "clipped_mean", "clip_distance": 0.12}
 
 
