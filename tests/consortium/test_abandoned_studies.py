@@ -80,6 +80,9 @@ def test_secure_study_cannot_reuse_the_initial_model_of_an_archived_study(create
     run_command("study", "finish", study[0].path)
     wait_until((study[0].path / "abandoned").exists, "the abandonment")
     run_command("export", study[0].path, "--round", 0, "--output", model_path := tmp_path / "exported.safetensors")
+    record_path = member.path / "abandoned-studies" / "tumor" / "draft.json"
+    result = run_command("export", study[0].path, "--output", record_path, check=False)
+    assert "belongs to the site directory" in result.stderr
     member.stop()
     study[0].path.rename(tmp_path / "archive")
     consortium.start([member])

@@ -13,6 +13,7 @@ from swarmledger.errors import SwarmLedgerError
 from tests.cli.test_withdrawal import merge_updates
 from tests.consortium import test_previous_release
 from tests.consortium.test_membership import apply_change, approve_studies, replace_key, wait_for_members
+from tests.faults.test_evaluators import admit_evaluator
 from tests.support.cluster import create_weights
 
 pytestmark = pytest.mark.slow
@@ -284,3 +285,39 @@ def test_upgrade_sends_a_removed_site_no_later_score_of_a_finished_study(create_
     wait_until(lambda: study[3].get_status()["committed_round"] > 0, "the entries")
     assert study[3].get_status()["committed_round"] == 1
     assert "later_auc" not in run_command("log", study[3].path, "--csv").stdout
+
+
+@pytest.mark.parametrize("format_version", [5])
+def test_finished_study_sends_no_score_to_a_site_that_was_just_removed(create_versioned_consortium):
+    """The site's idle heartbeat keeps it online at the members for several seconds."""
+    consortium = create_versioned_consortium(4)
+    study = consortium.create_study("study", max_rounds=1, **MANUAL_ROUNDS)
+    merge_updates(study, study.peers)
+    apply_change(consortium, consortium[:3], "remove", study[3].name)
+    for peer in consortium[:3]:
+        wait_for_members(peer, consortium[:3])
+    for peer in study[:3]:
+        Client(peer.path).submit_evaluation(1, {"later_auc": 0.9}, 100)
+    assert "later_auc" not in run_command("log", study[3].path, "--csv").stdout
+
+
+@pytest.mark.parametrize("format_version", [5])
+def test_site_that_left_before_the_upgrade_can_evaluate_a_finished_study(create_versioned_consortium):
+    consortium = create_versioned_consortium(4)
+    *members, leaver = consortium
+    study = consortium.create_study("study", members, max_rounds=1, **MANUAL_ROUNDS)
+    merge_updates(study, study.peers)
+    apply_change(consortium, members, "remove", leaver.name)
+    leaver.wait_for_state("removed")
+    leaver.stop()
+    request_change(members, type="upgrade")
+    for peer in study:
+        wait_until(lambda peer=peer: peer.get_status()["format_version"] == 6, "the upgrade")
+
+    shutil.rmtree(leaver.data_path)
+    (leaver.path / "genesis.json").unlink()
+    run_command("join", leaver.path, study[0].path / "genesis.json", "--role", "evaluator")
+    admit_evaluator(study, leaver)
+    leaver.start()
+    wait_until(lambda: leaver.get_status()["format_version"] == 6, "the entry of the upgrade")
+    Client(leaver.path).submit_evaluation(1, {"auc": 0.9}, 100)

@@ -149,7 +149,8 @@ class CommandSubmitter:
             self._destination, self._resend_at = destination, now + replica.detector.heartbeat_seconds
             message = CommandBatch(tuple(self._batch.values()))
             if leader != replica.key:
-                self._rpc.send_message([leader], self._abbreviate_batch(leader, message))
+                if not self._get_consortium().is_disconnected(leader):
+                    self._rpc.send_message([leader], self._abbreviate_batch(leader, message))
             elif replica.handle_message(leader, message, now):
                 self._stepper.wake()
 

@@ -18,7 +18,9 @@ from swarmledger.ledger.validation import validate_decision, validate_entry
 from swarmledger.masking.ring import check_decided_scale
 from swarmledger.peer.checkpoints import fetch_checkpoint, serve_checkpoint
 from swarmledger.peer.commit_log import log_commit
+from swarmledger.peer.consortium_view import ConsortiumView
 from swarmledger.peer.stepper import Stepper
+from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.requests import (
     AcceptedValue,
     AcceptedValueRequest,
@@ -79,6 +81,7 @@ class Driver:
         on_commit: Callable[[Entry, list[tuple[int, bytes]]], None],
         on_decision: Callable[[Decision], None],
         on_checkpoint: Callable[[], None],
+        get_consortium: Callable[[], ConsortiumView],
     ) -> None:
         self._replica = replica
         self._disk = disk
@@ -90,16 +93,24 @@ class Driver:
         self._on_commit = on_commit
         self._on_decision = on_decision
         self._on_checkpoint = on_checkpoint
+        self._get_consortium = get_consortium
         self._validated: tuple[ValidateValue, StudyState] | None = None
 
     def start_actions(self) -> None:
         for action in self._replica.take_actions():
             if isinstance(action, Send):
-                self._rpc.send_message(action.destinations, action.message)
+                self._send_message(action)
                 continue
             if isinstance(action, Write) and action.voter and (entry := action.voter.accepted_entry):
                 self._store.pin_model(entry.model_hash, entry.round)
             self._context.tasks.start_task(self._run_action(action))
+
+    def _send_message(self, action: Send) -> None:
+        """A directive contains commands, and a disconnected member counts as online until its heartbeat expires."""
+        destinations = action.destinations
+        if isinstance(action.message, Directive):
+            destinations = [key for key in destinations if not self._get_consortium().is_disconnected(key)]
+        self._rpc.send_message(destinations, action.message)
 
     async def serve_request(self, source: Key, request: ReplicaRequest) -> object:
         replica = self._replica

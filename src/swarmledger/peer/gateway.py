@@ -138,7 +138,10 @@ class Gateway:
         return EntriesReply(Segment(entries, ()), None) if self._is_disconnected(key) else reply
 
     def _is_upgrade_withheld(self, key: Key) -> bool:
-        return self._history.state.closing_entry_count > 0 and self._get_consortium().has_left_before_upgrade(key)
+        state = self._history.state
+        if not state.closing_entry_count or key in state.evaluators:
+            return False
+        return self._get_consortium().has_left_before_upgrade(key)
 
     def _is_disconnected(self, key: Key) -> bool:
         return self._get_consortium().is_disconnected(key)

@@ -134,6 +134,7 @@ class Peer:
             self._handle_commit,
             self._handle_commands,
             self._index_history,
+            lambda: self.consortium,
         )
         self.data: DataPath = DataPath(
             signer,

@@ -189,6 +189,7 @@ class Site:
         study_paths = {config_path.parent for config_path in self.root_path.glob(f"{STUDIES_NAME}/*/{CONFIG_NAME}")}
         own_paths = [parent / name for parent in {self.path, self.root_path} for name in names]
         own_paths += [parent / name for parent in study_paths for name in study_names]
+        own_paths.append(self.root_path / ABANDONED_STUDIES_NAME)
         own_paths += self.resolve_tls_paths() or ()
         real_path = Path(os.path.realpath(path))
         if any(real_path.is_relative_to(os.path.realpath(own_path)) for own_path in own_paths):
