@@ -8,6 +8,7 @@ Models acting as testers noticed these, and had no time to reproduce them. None 
 | Core | The round in which a relay slows down can exclude healthy sites. |
 | Core | With two members, a quick restart with `--restored` delayed the votes in two of three runs, once by 27 s. |
 | Core | With slow disks, a restart of all members beside the loss of a fast one ends in `sum_unrecoverable` (simulator). A mixed secure study once took 117 s after all peers were killed, and one peer then served no model. |
+| Merge | `int2` with a changing mask, and the rule for attenuated differences with several groups, are untested on real peers. |
 | Disk | The reservation omits the models that `keep_best` holds for absent sites. At a start, one study may get space before the later ones are registered. |
 | Consortium | A key replacement after `min_first_updates` was lowered, if `min_updates` forbids another lowering. `no_merge` then suggests the wrong setting. |
 | Finished studies | A study that format 1 had finished, with all disks unconfirmed, committed nothing until `confirm-disk` (one run). An evaluator of 0.5.0 stays at the final round without an error. |
